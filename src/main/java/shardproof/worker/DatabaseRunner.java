@@ -63,6 +63,7 @@ final class DatabaseRunner {
         return new DatabaseInput(
                 connectionsTo(requireNonNull(job.sources().get(shard).database())),
                 shard,
+                job.key(),
                 outage -> new RefusalException(Result.Refused.of(outage)));
     }
 
@@ -122,6 +123,7 @@ final class DatabaseRunner {
         String origin = database.origin(selection.table());
         // A pooler may send each transaction of one connection to another server.
         database.at(origin);
+        database.requireNoLargeObjects(selection, job.settingsOf(task.shard()).uncompared());
         ScriptOptions script = task.script();
         if (script != null) {
             database.requireSafe(selection, script);
@@ -144,7 +146,7 @@ final class DatabaseRunner {
         }
         RowScanner scanner = context.borrowScanner();
         try {
-            return SliceScan.run(database, task.selection(), task.slice(), task.shard(), scanner);
+            return SliceScan.run(database, task.selection(), task.slice(), task.shard(), context.job.key(), scanner);
         } finally {
             context.giveBack(scanner);
         }

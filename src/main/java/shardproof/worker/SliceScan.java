@@ -2,6 +2,7 @@ package shardproof.worker;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import shardproof.format.FileFault;
 import shardproof.format.RowReader;
@@ -28,10 +29,10 @@ public final class SliceScan {
 
     /** The scanner has the job, the secret and the slots under which the certified digest was made. */
     public static DatabaseResult.SliceRead run(
-            Database database, RowSelection selection, KeySlice slice, int shard, RowScanner scanner)
+            Database database, RowSelection selection, KeySlice slice, int shard, List<String> key, RowScanner scanner)
             throws IOException {
         var scan = new SliceScan();
-        var rows = new SliceRows(database, selection, slice).withGuardSum();
+        var rows = new SliceRows(database, selection, slice).keyedBy(key).withGuardSum();
         try {
             scanner.scan(rows, new FileRole.Data(shard, shard, Map.of()), RowReader.RowGroups.ALL, null, scan::add);
         } catch (FileFault e) {

@@ -13,15 +13,20 @@ import shardproof.format.ColumnMatch;
 import shardproof.format.FileFault;
 import shardproof.format.ReadOptions;
 import shardproof.input.InputException;
+import shardproof.job.SideSettings;
+import shardproof.job.Unit;
 import shardproof.row.Column;
 import shardproof.row.ColumnVector;
+import shardproof.row.Encoder;
 import shardproof.row.Encoding;
 import shardproof.row.InvalidValueException;
+import shardproof.row.ValueWriter;
+import shardproof.row.Values;
 
 /** Where each of a job's columns comes from in a table's fetched rows, and how it is decoded. */
 final class ColumnBinding {
-    private static final Set<WireFormat> TEXTS =
-            Set.of(WireFormat.TEXT, WireFormat.DATE_TEXT, WireFormat.TIMESTAMP_TEXT);
+    private static final Set<WireFormat> TEXTS = Set.of(
+            WireFormat.TEXT, WireFormat.DATE_TEXT, WireFormat.TIMESTAMP_TEXT, WireFormat.BYTES, WireFormat.JSONB);
 
     private final DatabaseTable table;
     private final List<Column> columns;
@@ -29,8 +34,10 @@ final class ColumnBinding {
     private final Source[] sources;
     private final List<Dialect.ComputedField> computed = new ArrayList<>();
 
+    private List<String> key = List.of();
+
     private interface Source {
-        void put(RowRecord row, ColumnVector out);
+        void put(RowRecord row, ValueWriter out);
     }
 
     private ColumnBinding(DatabaseTable table, List<Column> columns, int[] positions) {
@@ -50,10 +57,8 @@ final class ColumnBinding {
         var binding = new ColumnBinding(table, columns, positions);
         for (int index = 0; index < positions.length; index++) {
             Column column = columns.get(index);
-            binding.sources[index] = binding.isStored(index)
-                    ? binding.bind(
-                            column, positions[index], options.side().nulls().get(column.name()))
-                    : absent(column);
+            binding.sources[index] =
+                    binding.isStored(index) ? binding.bind(column, positions[index], options.side()) : absent(column);
         }
         return binding;
     }
@@ -80,20 +85,55 @@ final class ColumnBinding {
             try {
                 sources[index].put(row, out[index]);
             } catch (InvalidValueException e) {
-                throw new FileFault(Code.VALUE_INVALID, String.valueOf(e.getMessage()))
+                throw new FileFault(Code.VALUE_INVALID, describeKey(row) + e.getMessage())
                         .inColumn(columns.get(index).name());
             }
         }
     }
 
-    private Source bind(Column column, int position, @Nullable String nullText) throws InputException {
+    /** Has a refusal of a value name its row by these columns, which must be the job's key. */
+    ColumnBinding keyedBy(List<String> names) {
+        key = names;
+        return this;
+    }
+
+    /** Leaves out a column of the key that cannot be read itself. */
+    private String describeKey(RowRecord row) {
+        List<String> parts = new ArrayList<>();
+        for (int index = 0; index < sources.length; index++) {
+            Column column = columns.get(index);
+            if (key.contains(column.name())) {
+                try {
+                    var value = new Encoder();
+                    sources[index].put(row, value);
+                    parts.add(column.name() + "=" + FileFault.quote(Values.text(column, value.toByteArray())));
+                } catch (InvalidValueException _) {
+                    // The refusal names that column.
+                }
+            }
+        }
+        return parts.isEmpty() ? "" : "in the row with " + String.join(", ", parts) + ", ";
+    }
+
+    private Source bind(Column column, int position, SideSettings side) throws InputException {
         DatabaseColumn stored = table.columns().get(position);
         table.requireReadable(stored);
+        Dialect dialect = Dialect.of(table.engine());
+        String nullText = side.nulls().get(column.name());
+        Unit unit = side.units().get(column.name());
         FieldDecoder direct = FieldDecoder.of(stored.type(), column);
-        if (direct != null) {
-            return field(position, TEXTS.contains(stored.type().format()) ? withNull(nullText, direct) : direct);
+        if (direct == null && unit != null) {
+            direct = FieldDecoder.inUnit(stored.type(), column, unit);
         }
-        Dialect.ComputedField converted = Dialect.of(table.engine()).convert(stored, column);
+        if (direct != null) {
+            WireFormat format = stored.type().format();
+            // The text of jsonb follows its version.
+            String sent = nullText != null && format == WireFormat.JSONB ? "\1" + nullText : nullText;
+            return field(
+                    position,
+                    dialect.requireWhole(stored.type(), TEXTS.contains(format) ? withNull(sent, direct) : direct));
+        }
+        Dialect.ComputedField converted = dialect.convert(stored, column);
         if (converted == null) {
             throw new InputException(
                     Code.VALUE_INVALID,
@@ -102,7 +142,7 @@ final class ColumnBinding {
         }
         computed.add(converted);
         return field(
-                table.columns().size() + computed.size() - 1,
+                table.checksummedFields() + computed.size() - 1,
                 withNull(nullText, Objects.requireNonNull(FieldDecoder.of(converted.type(), column))));
     }
 

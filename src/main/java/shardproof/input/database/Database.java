@@ -124,6 +124,16 @@ public final class Database implements AutoCloseable {
                 });
     }
 
+    /** See {@link LargeObjects}. */
+    public void requireNoLargeObjects(RowSelection selection, List<String> uncompared) throws InputException {
+        for (DatabaseColumn column : LargeObjects.candidates(selection.table(), uncompared)) {
+            locked(selection, COUNT_TIMEOUT, sql -> {
+                LargeObjects.requireNone(sql, selection, column);
+                return column;
+            });
+        }
+    }
+
     /** Refuses a table for which there is no such script, or on which that would take or set off more than it may. */
     public void requireSafe(RowSelection selection, ScriptOptions script) throws InputException {
         GuardScript.requireSupported(url.engine());

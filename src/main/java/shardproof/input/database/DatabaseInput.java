@@ -22,9 +22,11 @@ import shardproof.store.StoredFile;
  * checksum. Only a read of the whole table gives those, so this plans nothing by itself.
  *
  * @param connections gives each read a database, which the read closes
+ * @param key the job's
  * @param onOutage what a read throws if the server fails, which is no fault of the rows
  */
-public record DatabaseInput(Supplier<Database> connections, int shard, Function<Refusal, RuntimeException> onOutage)
+public record DatabaseInput(
+        Supplier<Database> connections, int shard, List<String> key, Function<Refusal, RuntimeException> onOutage)
         implements SplitOpener {
 
     private record Details(RowSelection selection, KeySlice slice) {}
@@ -59,7 +61,9 @@ public record DatabaseInput(Supplier<Database> connections, int shard, Function<
                 new SliceSum(details.slice(), split.file().size(), split.file().version());
         return (reader, options, groups, choice, sink) -> {
             try (Database database = connections.get()) {
-                return new SliceRows(database, details.selection(), sum).read(reader, options, groups, choice, sink);
+                return new SliceRows(database, details.selection(), sum)
+                        .keyedBy(key)
+                        .read(reader, options, groups, choice, sink);
             } catch (UncheckedIOException e) {
                 throw e.getCause() instanceof InputException outage ? onOutage.apply(outage.refusal()) : e;
             }

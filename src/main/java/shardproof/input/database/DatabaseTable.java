@@ -55,6 +55,18 @@ public record DatabaseTable(
         return columns.get(columnNames().indexOf(name));
     }
 
+    /** The columns whose binary form lacks some of their text. That text follows the columns in a row's checksum. */
+    List<DatabaseColumn> columnsWithHiddenText() {
+        return columns.stream()
+                .filter(column -> PostgresValues.hidesText(column.type()))
+                .toList();
+    }
+
+    /** How many fields of a fetched row come before the computed ones. */
+    int checksummedFields() {
+        return columns.size() + columnsWithHiddenText().size();
+    }
+
     List<DatabaseColumn> keyColumns() {
         return primaryKey.stream().map(this::column).toList();
     }

@@ -17,12 +17,30 @@ public record DatabaseType(String qualifier, String name, int oid, WireFormat fo
 
     /** For a field that the server computes. */
     static DatabaseType of(WireFormat format) {
-        return new DatabaseType("", "", 0, format, List.of());
+        return of(format, List.of());
+    }
+
+    static DatabaseType of(WireFormat format, List<DatabaseColumn> parts) {
+        return new DatabaseType("", "", 0, format, parts);
+    }
+
+    /** Whether this is the type of that name that is built into PostgreSQL. */
+    boolean is(String builtIn) {
+        return qualifier.equals("pg_catalog") && name.equals(builtIn);
+    }
+
+    boolean contains(String builtIn) {
+        return is(builtIn) || parts.stream().anyMatch(part -> part.type().contains(builtIn));
+    }
+
+    /** Whether this is MySQL's JSON, which is stored parsed, as jsonb is. */
+    boolean holdsParsedJson() {
+        return oid == 0 && name.equals("json");
     }
 
     /** Whether the server spells this text from a value: a computed field, or one of those types that MySQL sends as text. */
     boolean isPrinted() {
-        return oid == 0 && Set.of("", "time", "json", "uuid").contains(name);
+        return oid == 0 && Set.of("", "time", "uuid").contains(name);
     }
 
     boolean readable() {

@@ -79,6 +79,11 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
     /** Another form of a column whose own cannot be read as the job's type, if there is one that loses nothing. */
     abstract @Nullable ComputedField convert(DatabaseColumn stored, Column wanted);
 
+    /** The same decoder, which first refuses a value that {@link #fetch} could not get. */
+    FieldDecoder requireWhole(DatabaseType stored, FieldDecoder decoder) {
+        return decoder;
+    }
+
     /** What a failure means, by its SQLSTATE or number. */
     abstract Code classify(SQLException failure, boolean hasPassword);
 

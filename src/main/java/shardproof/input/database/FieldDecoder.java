@@ -9,7 +9,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import shardproof.format.UnitValues;
+import shardproof.job.Unit;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.row.Encoder;
@@ -53,11 +56,10 @@ interface FieldDecoder {
                 number ? (bytes, at, length, out) -> ExactNumber.putFloat(column, real(bytes, at, length), out) : null;
             case NUMERIC -> number ? new NumericDecoder(column) : null;
             case DECIMAL_TEXT -> number ? decimalText(column) : type == ColumnType.STRING ? text(column) : null;
-            case TEXT -> stored.isPrinted() ? text(column) : freeText(column);
-            case JSONB -> jsonb(text(column));
-            case BYTES -> type == ColumnType.UUID ? uuidOrItsText(column) : number ? null : freeText(column);
-            case UUID ->
-                type == ColumnType.UUID ? uuidOrItsText(column) : type == ColumnType.BYTES ? text(column) : null;
+            case TEXT -> stored.isPrinted() ? text(column) : stored.holdsParsedJson() ? json(column) : freeText(column);
+            case JSONB -> jsonb(json(column));
+            case BYTES -> type == ColumnType.UUID ? FieldDecoder::uuid : number ? null : freeText(column);
+            case UUID -> type == ColumnType.UUID ? FieldDecoder::uuid : type == ColumnType.BYTES ? text(column) : null;
             case DATE -> type == ColumnType.DATE ? FieldDecoder::date : null;
             case TIME -> type == ColumnType.TIME ? (bytes, at, _, out) -> out.putTime(longAt(bytes, at) * 1_000) : null;
             case TIMESTAMP -> type == ColumnType.TIMESTAMP ? FieldDecoder::timestamp : null;
@@ -71,6 +73,44 @@ interface FieldDecoder {
         };
     }
 
+    /** Returns null unless the column is stored in the one way that the unit is for. */
+    static @Nullable FieldDecoder inUnit(DatabaseType stored, Column column, Unit unit) {
+        var values = new UnitValues(unit, column.type());
+        WireFormat format = stored.format();
+        return switch (unit) {
+            case BIG_ENDIAN, LITTLE_ENDIAN -> format == WireFormat.BYTES ? values::putDigits : null;
+            case SINCE_1970 ->
+                format == WireFormat.TIMESTAMP || format == WireFormat.TIMESTAMP_TEXT
+                        ? through(stored, ColumnType.TIMESTAMP, values::putMeant)
+                        : null;
+            case YEAR ->
+                format == WireFormat.DATE || format == WireFormat.DATE_TEXT
+                        ? through(stored, ColumnType.DATE, values::putMeant)
+                        : null;
+            case DAYS, SECONDS, MILLIS, MICROS, NANOS ->
+                format != WireFormat.SIGNED && format != WireFormat.UNSIGNED
+                        ? null
+                        : through(stored, ColumnType.INT, (encoded, out) -> {
+                            if (Encoding.payloadLength(encoded, 0) != Long.BYTES) {
+                                throw new InvalidValueException(
+                                        "the value is too many " + unit + " for a " + column.typeText());
+                            }
+                            values.putCount(longAt(encoded, Encoding.HEADER_BYTES), out);
+                        });
+        };
+    }
+
+    /** Hands on each value's encoding as the stored type's natural one. */
+    private static FieldDecoder through(DatabaseType stored, ColumnType natural, BiConsumer<byte[], ValueWriter> next) {
+        FieldDecoder first = Objects.requireNonNull(of(stored, new Column("value", natural)));
+        var encoded = new Encoder();
+        return (bytes, at, length, out) -> {
+            encoded.clear();
+            first.decode(bytes, at, length, encoded);
+            next.accept(encoded.array(), out);
+        };
+    }
+
     /** The text of a float does not say which width it was rounded to. */
     private static @Nullable FieldDecoder text(Column column) {
         return switch (column.type()) {
@@ -81,7 +121,7 @@ interface FieldDecoder {
 
     /**
      * In a column of text, {@code 00501} and {@code 501} are two values. If both were read as one number, an exporter that
-     * did the same would pass. So the value must give the text back.
+     * did the same would pass. So the value must give the text back. A timestamp's one spelling is SQL's, without a zone.
      */
     private static @Nullable FieldDecoder freeText(Column column) {
         FieldDecoder parser = text(column);
@@ -95,13 +135,20 @@ interface FieldDecoder {
             parser.decode(bytes, at, length, parsed);
             String stored = new String(bytes, at, length, StandardCharsets.UTF_8);
             String spelling = Values.text(column, parsed.toByteArray());
-            boolean asInSql = column.type() == ColumnType.TIMESTAMP && spelling.equals(stored.replace(' ', 'T') + "Z");
-            if (!spelling.equals(stored) && !asInSql) {
+            if (column.type() == ColumnType.TIMESTAMP) {
+                spelling = spelling.replace('T', ' ').replace("Z", "");
+            }
+            if (!spelling.equals(stored)) {
                 throw new InvalidValueException("the value is text, whose exact spelling a " + column.typeText()
                         + " would lose. Archive the column as text, and give it the type string");
             }
             parser.decode(bytes, at, length, out);
         };
+    }
+
+    /** Parsed JSON has one text for each value, but another type's parser would take both {@code true} and {@code 1}. */
+    private static @Nullable FieldDecoder json(Column column) {
+        return column.type() == ColumnType.JSONB ? text(column) : freeText(column);
     }
 
     private static @Nullable FieldDecoder jsonb(@Nullable FieldDecoder text) {
@@ -115,15 +162,12 @@ interface FieldDecoder {
                 };
     }
 
-    private static FieldDecoder uuidOrItsText(Column column) {
-        FieldDecoder text = Objects.requireNonNull(freeText(column));
-        return (bytes, at, length, out) -> {
-            if (length == Encoding.UUID_BYTES) {
-                out.putUuid(longAt(bytes, at), longAt(bytes, at + Long.BYTES));
-            } else {
-                text.decode(bytes, at, length, out);
-            }
-        };
+    private static void uuid(byte[] bytes, int at, int length, ValueWriter out) {
+        if (length != Encoding.UUID_BYTES) {
+            throw new InvalidValueException(
+                    "the value is not the 16 bytes of a uuid. Archive the column as it is, and give it the type bytes");
+        }
+        out.putUuid(longAt(bytes, at), longAt(bytes, at + Long.BYTES));
     }
 
     private static FieldDecoder unsigned(Column column) {

@@ -15,23 +15,41 @@ import shardproof.job.Engine;
  * content gives the same script.
  */
 public final class GuardScript {
-    private static final String DELETE_HAZARDS = """
-            UNION ALL SELECT 'the foreign key ' || conname FROM pg_constraint JOIN tree ON confrelid = id
-            WHERE contype = 'f' AND confdeltype NOT IN ('a', 'r')
-            UNION ALL SELECT 'the trigger ' || tgname FROM pg_trigger JOIN tree ON tgrelid = id
-            WHERE tgtype & 8 <> 0 AND tgenabled <> 'D'
-              AND NOT EXISTS (SELECT FROM pg_constraint WHERE oid = tgconstraint AND contype = 'f')
-            UNION ALL SELECT 'the rule ' || rulename FROM pg_rewrite JOIN tree ON ev_class = id
-            WHERE ev_type = '4' AND ev_enabled <> 'D'
-            """;
+    /** Renaming a schema takes no lock on its tables, so a name can lead to another table from one statement to the next. */
+    private static final String IS_LOCKED = "t.tableoid = ANY (guard.members)";
 
-    private static final String ROW_HASH = "pg_catalog.sha256(pg_catalog.record_send(t.*)) AS hash";
+    private static final String RENAMED = "the name has come to mean another table";
+
+    /**
+     * A DROP needs the partition's parent, which the application locks first. So it never waits for long enough to be part of
+     * a deadlock, and gives up if a session that holds one of its locks is waiting for it.
+     */
+    private static final String DROP = """
+            PERFORM pg_catalog.set_config('lock_timeout', LEAST(setting::int / 4 + 1, 250)::text, true)
+            FROM pg_settings WHERE name = 'deadlock_timeout';
+            FOR attempt IN 1..61 LOOP
+              IF attempt > 60 OR EXISTS (
+            %s
+              ) THEN
+                RAISE EXCEPTION 'shardproof: the table is in use, and is left as it was'
+                  USING HINT = 'Run the script again. If the table is a partition, first run ALTER TABLE parent DETACH PARTITION name CONCURRENTLY.';
+              END IF;
+              BEGIN
+                DROP TABLE %s;
+                EXIT;
+              EXCEPTION WHEN lock_not_available THEN
+                PERFORM pg_catalog.pg_sleep(0.25);
+              END;
+            END LOOP;
+            """;
 
     private final TableContent content;
     private final DatabaseTable table;
     private final String tableName;
     private final Dialect dialect;
     private final String hazards;
+    private final String tree;
+    private final String rowHash;
 
     private GuardScript(TableContent content, ScriptOptions options) {
         this.content = content;
@@ -39,6 +57,12 @@ public final class GuardScript {
         tableName = PostgresSql.name(table.schema(), table.name());
         dialect = Dialect.of(table.engine());
         hazards = PostgresSql.STRANGERS + "UNION ALL " + SideEffects.query(options);
+        tree = PostgresSql.tree(table.schema(), table.name());
+        // The same bytes as a RowRecord has, so the second record's count of fields is left out.
+        String hidden = table.columnsWithHiddenText().isEmpty()
+                ? ""
+                : " || pg_catalog.substr(pg_catalog.record_send(ROW(" + PostgresValues.hiddenTexts(table) + ")), 5)";
+        rowHash = "pg_catalog.sha256(pg_catalog.record_send(t.*)" + hidden + ") AS hash";
     }
 
     public static String write(TableContent content, ScriptOptions options) throws InputException {
@@ -68,9 +92,9 @@ public final class GuardScript {
                 continue;
             }
             // The lock keeps out new triggers, rules and foreign keys, but not new partitions and inheriting tables.
-            String passes = refuse(hazards + DELETE_HAZARDS)
+            String passes = refuseHazards()
                     + "EXIT WHEN pass = 2;\n"
-                    + sum("DELETE FROM " + rowsOf(slice) + "\nRETURNING " + ROW_HASH)
+                    + sum("DELETE FROM " + rowsOf(slice) + "\nRETURNING " + rowHash)
                     + require("found_rows = 0 OR " + matches(slice), differs(index));
             script.append(block(lock("ROW EXCLUSIVE")
                     + "-- The second pass sees what was attached while the rows were deleted.\nFOR pass IN 1..2 LOOP\n"
@@ -80,24 +104,31 @@ public final class GuardScript {
         return script.toString();
     }
 
+    /** The table can be read, but not written, while its rows are checked. */
     private String dropTable() {
         var body = new StringBuilder("IF NOT EXISTS (\n"
-                + (PostgresSql.tree(table.schema(), table.name()) + "SELECT FROM tree").indent(2)
+                + (tree + "SELECT FROM tree").indent(2)
                 + ") THEN\n  RAISE NOTICE 'shardproof: the table is absent';\n  RETURN;\nEND IF;\n"
-                + lock("ACCESS EXCLUSIVE")
-                + refuse(hazards));
+                + lock("SHARE ROW EXCLUSIVE")
+                + refuseHazards());
         for (int index = 0; index < content.slices().size(); index++) {
             SliceSum slice = content.slices().get(index);
             if (slice.rows() > 0) {
-                body.append(sum("SELECT " + ROW_HASH + "\nFROM " + rowsOf(slice)))
+                body.append(sum("SELECT " + rowHash + "\nFROM " + rowsOf(slice)))
                         .append(require(matches(slice), differs(index)));
             }
         }
+        String waiting = tree + "SELECT FROM pg_locks WHERE granted AND relation IN " + PostgresSql.FAMILY
+                + "\n  AND pg_backend_pid() = ANY (pg_blocking_pids(pid))";
         body.append(statements(PostgresSql.WITHOUT_INDEXES))
                 .append(require(
-                        "(SELECT pg_catalog.count(*) FROM " + tableName + ") = " + content.rows(),
+                        "(SELECT pg_catalog.count(*) FROM " + dialect.from(table) + " WHERE " + IS_LOCKED + ") = "
+                                + content.rows(),
                         "the table holds rows that were not certified"))
-                .append("DROP TABLE " + tableName + ";\nRAISE NOTICE 'shardproof: dropped the table';\n");
+                .append(requireSameName())
+                .append(DROP.formatted(waiting.indent(4).stripTrailing(), tableName))
+                .append(require("NOT EXISTS (SELECT FROM pg_class WHERE oid = guard.locked)", RENAMED))
+                .append("RAISE NOTICE 'shardproof: dropped the table';\n");
         return header("Drops a table with") + block(body.toString());
     }
 
@@ -117,23 +148,36 @@ public final class GuardScript {
                         "run this script with the isolation level READ COMMITTED")
                 + statements(PostgresSql.SETTINGS)
                 + "SET LOCAL lock_timeout = '30s';\n";
-        return "\nDO $guard$\nDECLARE\n  hazard pg_catalog.text;\n  found_rows bigint;\n  found_sum pg_catalog.text;\nBEGIN\n"
+        return "\nDO $guard$\n<<guard>>\nDECLARE\n  locked pg_catalog.oid;\n  members pg_catalog.oid[];\n  hazard pg_catalog.text;\n  found_rows bigint;\n  found_sum pg_catalog.text;\nBEGIN\n"
                 + (start + body).indent(2) + "END\n$guard$;\n";
     }
 
     private String lock(String mode) {
-        return "LOCK TABLE " + tableName + " IN " + mode + " MODE;\n";
+        return "LOCK TABLE " + tableName + " IN " + mode + " MODE;\n"
+                + tree + "SELECT " + named() + ", pg_catalog.array_agg(id) INTO locked, members FROM tree;\n"
+                + require(
+                        "EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = guard.locked)",
+                        RENAMED);
     }
 
-    private String refuse(String reasons) {
-        return "hazard := (\n" + (PostgresSql.tree(table.schema(), table.name()) + reasons + "LIMIT 1);").indent(2)
+    private String named() {
+        return "(" + PostgresSql.oid(table.schema(), table.name()) + ")";
+    }
+
+    private String requireSameName() {
+        return require(named() + " = guard.locked", RENAMED);
+    }
+
+    private String refuseHazards() {
+        return requireSameName() + "hazard := (\n" + (tree + hazards + "LIMIT 1);").indent(2)
                 + "IF hazard IS NOT NULL THEN\n"
                 + "  RAISE EXCEPTION 'shardproof: % could lose or change data that was not certified', hazard\n"
                 + "    USING HINT = 'Remove or disable it. Release again with --sql-allow NAME for a publication, slot or event trigger that cannot reach the archive.';\nEND IF;\n";
     }
 
     private String rowsOf(SliceSum slice) {
-        return dialect.from(table) + "\nWHERE " + dialect.where(content.selection(), slice.slice());
+        return dialect.from(table) + "\nWHERE " + dialect.where(content.selection(), slice.slice()) + "\n  AND "
+                + IS_LOCKED;
     }
 
     /** The same as {@link SliceChecksum}. */

@@ -29,6 +29,7 @@ import shardproof.input.InputException;
 import shardproof.job.DatabaseUrl;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
+import shardproof.row.InvalidValueException;
 
 /** MySQL and MariaDB, read by the binary protocol. The driver interprets nothing but numbers. */
 final class MysqlDialect extends Dialect {
@@ -94,10 +95,11 @@ final class MysqlDialect extends Dialect {
                 ? "max_statement_time = " + BigDecimal.valueOf(statementTimeout.toMillis(), 3)
                 : "innodb_parallel_read_threads = 1, max_execution_time = " + statementTimeout.toMillis();
         // DEFAULT would be the server's own limit, which cuts a result short without a sign.
-        sql.execute("SET SESSION sql_select_limit = 18446744073709551615, sql_big_selects = 1, sql_mode = '',"
-                + " sql_quote_show_create = 1,"
-                + " time_zone = '+00:00', character_set_results = NULL, lock_wait_timeout = "
-                + Math.max(1, lockTimeout.toSeconds()) + ", " + ownLimits);
+        sql.execute(
+                "SET SESSION sql_select_limit = 18446744073709551615, sql_big_selects = 1, sql_mode = 'ALLOW_INVALID_DATES',"
+                        + " sql_quote_show_create = 1,"
+                        + " time_zone = '+00:00', character_set_results = NULL, lock_wait_timeout = "
+                        + Math.max(1, lockTimeout.toSeconds()) + ", " + ownLimits);
         MysqlReplication.readCausally(sql);
         sql.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
         sql.execute("START TRANSACTION READ ONLY");
@@ -231,7 +233,7 @@ final class MysqlDialect extends Dialect {
     private String fetched(DatabaseColumn column) {
         String value = reference(column);
         if (UNKNOWN_TO_THE_DRIVER.contains(column.type().name())) {
-            // No value of these types is empty, so one that is too large to cast equals nothing in an archive.
+            // No value of these types is empty, so that marks one which is too large to cast.
             return "IF(%s IS NULL, NULL, IFNULL(CAST(%s AS BINARY), X''))".formatted(value, value);
         }
         return switch (column.type().format()) {
@@ -240,6 +242,19 @@ final class MysqlDialect extends Dialect {
             case FLOAT -> value + " * 1e0";
             default -> SPELLED.contains(column.type().name()) ? spelled(value) : value;
         };
+    }
+
+    @Override
+    FieldDecoder requireWhole(DatabaseType stored, FieldDecoder decoder) {
+        return !UNKNOWN_TO_THE_DRIVER.contains(stored.name())
+                ? decoder
+                : (bytes, at, length, out) -> {
+                    if (length == 0) {
+                        throw new InvalidValueException(
+                                "the value is longer than the server sends. Raise its max_allowed_packet");
+                    }
+                    decoder.decode(bytes, at, length, out);
+                };
     }
 
     @Override

@@ -26,7 +26,6 @@ import shardproof.format.FileFault;
 import shardproof.input.InputException;
 import shardproof.job.DatabaseUrl;
 import shardproof.row.Column;
-import shardproof.row.ColumnType;
 
 /** PostgreSQL, read by binary COPY. */
 final class PostgresDialect extends Dialect {
@@ -158,6 +157,7 @@ final class PostgresDialect extends Dialect {
     void fetch(Sql sql, DatabaseTable table, String condition, List<ComputedField> computed, RecordSink sink)
             throws SQLException, InputException, FileFault {
         String fields = Sql.list(table.columns(), this::reference)
+                + (table.columnsWithHiddenText().isEmpty() ? "" : ", " + PostgresValues.hiddenTexts(table))
                 + (computed.isEmpty() ? "" : ", " + Sql.list(computed, ComputedField::sql));
         CopyOut copy = sql.connection()
                 .unwrap(PGConnection.class)
@@ -174,23 +174,7 @@ final class PostgresDialect extends Dialect {
     @Override
     @Nullable
     ComputedField convert(DatabaseColumn stored, Column wanted) {
-        boolean array = stored.type().format() == WireFormat.ARRAY;
-        Column leaf = wanted;
-        while (array && leaf.type() == ColumnType.LIST) {
-            leaf = leaf.children().getFirst();
-        }
-        WireFormat format = stored.type().innermost().format();
-        boolean sameShape = array == (wanted.type() == ColumnType.LIST);
-        String value = reference(stored);
-        if (format == WireFormat.MONEY && sameShape && leaf.type() == ColumnType.DECIMAL) {
-            value += array ? "::pg_catalog.numeric[]" : "::pg_catalog.numeric";
-        } else if (leaf.type() != ColumnType.STRING) {
-            return null;
-        }
-        // IS NULL would also hold for a composite of NULLs.
-        return new ComputedField(
-                "CASE WHEN pg_catalog.num_nulls(%s) = 0 THEN pg_catalog.concat(%s) END".formatted(value, value),
-                DatabaseType.of(WireFormat.TEXT));
+        return PostgresValues.convert(stored.type(), wanted, reference(stored));
     }
 
     @Override

@@ -63,10 +63,15 @@ final class PostgresSql {
     static String tree(String schema, String name) {
         return """
                 WITH RECURSIVE tree (id) AS (
-                  SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-                  WHERE n.nspname = %s AND c.relname = %s
+                  %s
                   UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = id)
-                """.formatted(literal(schema), literal(name));
+                """.formatted(oid(schema, name));
+    }
+
+    /** Selects the oid of the table that now has this name. */
+    static String oid(String schema, String name) {
+        return "SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE n.nspname = "
+                + literal(schema) + " AND c.relname = " + literal(name);
     }
 
     /** After {@link #tree}, selects a reason for each member whose rows a read of the table would not show whole. The flag for

@@ -2,16 +2,20 @@ package shardproof.input.database;
 
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.util.stream.IntStream;
+import org.postgresql.core.Oid;
 
 /**
  * One fetched row in the form of PostgreSQL's {@code record_send}: the number of columns, and then each one's type, length
- * and bytes. Fields that the server has computed follow, and stay out of the checksum. It is filled again for each row.
+ * and bytes. Any hidden texts follow in the same form. Fields that the server has computed for the job come last,
+ * and stay out of the checksum. It is filled again for each row.
  */
 final class RowRecord {
     static final int NULL = -1;
 
     private static final int FIELD_HEADER_BYTES = 2 * Integer.BYTES;
 
+    private final int columns;
     private final int[] oids;
     private final int[] offsets;
     private final int[] lengths;
@@ -19,7 +23,11 @@ final class RowRecord {
     private int filled;
 
     RowRecord(DatabaseTable table, int computedFields) {
-        oids = table.columns().stream().mapToInt(column -> column.type().oid()).toArray();
+        columns = table.columns().size();
+        oids = IntStream.range(0, table.checksummedFields())
+                .map(field ->
+                        field < columns ? table.columns().get(field).type().oid() : Oid.TEXT)
+                .toArray();
         offsets = new int[oids.length + computedFields];
         lengths = new int[offsets.length];
     }
@@ -29,7 +37,7 @@ final class RowRecord {
     }
 
     void begin() {
-        buffer.clear().putInt(oids.length);
+        buffer.clear().putInt(columns);
         filled = 0;
     }
 

@@ -15,17 +15,23 @@ final class SideEffects {
     /** The name that allows all slots on other servers. */
     private static final String STANDBYS = "standby-slots";
 
-    /**
-     * Since version 16, a standby can decode a logical WAL. No server sees another's slots, so any sign of a standby counts.
-     */
+    /** Since version 16, a standby can decode a logical WAL. No server sees another's slots, or a standby that is disconnected. */
     private static final String OF_STANDBYS = """
             UNION ALL SELECT 'the unseen ', '%s'
             WHERE current_setting('server_version_num')::int >= 160000
               AND 'logical' IN (current_setting('wal_level'), current_setting('effective_wal_level', true))
-              AND (pg_is_in_recovery() OR current_setting('archive_mode') <> 'off' OR current_setting('wal_keep_size', true) <> '0'
-                OR EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical')
-                OR EXISTS (SELECT pid FROM pg_stat_replication EXCEPT SELECT active_pid FROM pg_replication_slots))
             """.formatted(STANDBYS);
+
+    /** These change other rows in the same database, so no script runs beside them, whatever is allowed. */
+    private static final String LOCAL_TO_DELETE = """
+            SELECT 'the foreign key ', conname::text FROM pg_constraint JOIN tree ON confrelid = id
+            WHERE contype = 'f' AND confdeltype NOT IN ('a', 'r')
+            UNION ALL SELECT 'the trigger ', tgname::text FROM pg_trigger JOIN tree ON tgrelid = id
+            WHERE tgtype & 8 <> 0 AND tgenabled <> 'D'
+              AND NOT EXISTS (SELECT FROM pg_constraint WHERE oid = tgconstraint AND contype = 'f')
+            UNION ALL SELECT 'the rule ', rulename::text FROM pg_rewrite JOIN tree ON ev_class = id
+            WHERE ev_type = '4' AND ev_enabled <> 'D'
+            """;
 
     /** A partition is published through its parents too. Plug-ins other than pgoutput need no publication. */
     private static final String OF_DELETE = """
@@ -44,30 +50,35 @@ final class SideEffects {
 
     private SideEffects() {}
 
-    /** After {@link PostgresSql#tree}, selects a description of each that is not allowed. */
+    /** After {@link PostgresSql#tree}, selects a description of each that stops a script. */
     static String query(ScriptOptions options) {
-        return select("kind || name", options);
+        return options.action() == ScriptOptions.Action.DELETE
+                ? select("kind || name", OF_DELETE, options.allow()) + "UNION ALL "
+                        + select("kind || name", LOCAL_TO_DELETE, List.of())
+                : select("kind || name", OF_DROP, options.allow());
     }
 
-    private static String select(String fields, ScriptOptions options) {
-        return "SELECT " + fields + " FROM (\n"
-                + (options.action() == ScriptOptions.Action.DELETE ? OF_DELETE : OF_DROP).indent(2)
+    private static String select(String fields, String effects, List<String> allowed) {
+        return "SELECT " + fields + " FROM (\n" + effects.indent(2)
                 + ") AS effect (kind, name) WHERE name <> ALL (ARRAY["
-                + Sql.list(options.allow(), PostgresSql::literal) + "]::text[])\n";
+                + Sql.list(allowed, PostgresSql::literal) + "]::text[])\n";
     }
 
+    /** A release can take hours, so the operator may allow it a trigger that is disabled only while the script runs. */
     static void requireNone(Sql sql, DatabaseTable table, ScriptOptions options) throws SQLException, InputException {
+        String effects =
+                options.action() == ScriptOptions.Action.DELETE ? OF_DELETE + "UNION ALL " + LOCAL_TO_DELETE : OF_DROP;
         List<List<String>> found = sql.rows(PostgresSql.tree(table.schema(), table.name())
-                + select("DISTINCT kind || name, name", options) + "ORDER BY 1");
+                + select("DISTINCT kind || name, name", effects, options.allow()) + "ORDER BY 1");
         if (!found.isEmpty()) {
             throw new InputException(
                     Code.DATABASE_SIDE_EFFECT,
                     "a " + options.action().name() + " of " + table.label() + " would reach "
                             + Sql.list(found, each -> FileFault.quote(each.getFirst()))
-                            + ", which could delete the archived rows too."
-                            + " Give --sql-allow NAME for each that you know cannot"
+                            + ", which could delete the archived rows too, or other data."
+                            + " Give --sql-allow NAME for each that you know cannot, and for each foreign key, trigger or rule that you will remove before you run the script"
                             + (found.stream().anyMatch(each -> each.getLast().equals(STANDBYS))
-                                    ? ", but first run SELECT slot_name, plugin FROM pg_replication_slots on each standby, since no server shows its standbys' slots."
+                                    ? ". First run SELECT slot_name, plugin FROM pg_replication_slots on each standby, if there is any, since no server shows its standbys' slots."
                                     : "."));
         }
     }

@@ -25,6 +25,7 @@ public final class SliceRows implements RowSource {
     private @Nullable SliceSum sum;
     private Dialect.@Nullable ComputedField guardField;
     private long guardSum;
+    private List<String> key = List.of();
 
     public SliceRows(Database database, RowSelection selection, KeySlice slice) {
         this.database = database;
@@ -36,6 +37,12 @@ public final class SliceRows implements RowSource {
     public SliceRows(Database database, RowSelection selection, SliceSum expected) {
         this(database, selection, expected.slice());
         sum = expected;
+    }
+
+    /** See {@link ColumnBinding#keyedBy}. */
+    public SliceRows keyedBy(List<String> names) {
+        key = names;
+        return this;
     }
 
     /** Has each read take the {@link GuardSum} too, from the very rows that it hands over. */
@@ -64,7 +71,8 @@ public final class SliceRows implements RowSource {
             return new RowReader.Result(0, null);
         }
         try {
-            ColumnBinding binding = ColumnBinding.of(selection.table(), reader.columns(), options);
+            ColumnBinding binding = ColumnBinding.of(selection.table(), reader.columns(), options)
+                    .keyedBy(key);
             var batch = new SliceBatch(binding, reader.columns(), choice, sink);
             List<Dialect.ComputedField> computed = Stream.concat(
                             binding.computed().stream(), Stream.ofNullable(guardField))

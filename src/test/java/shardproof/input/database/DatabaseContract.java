@@ -41,6 +41,8 @@ abstract class DatabaseContract extends OnDatabase {
                 "decimal | 49 | +49 | 49::DECIMAL(9, 1)",
                 "bool | true | t | true",
                 "timestamp | 2024-01-01 01:00:00 | 2024-01-01 10:00:00+09 | TIMESTAMP '2024-01-01 01:00:00'",
+                "timestamp | 2024-01-01 01:00:00 | 2024-01-01T01:00:00Z | TIMESTAMP '2024-01-01 01:00:00'",
+                "timestamp | 2024-01-01 01:00:00 | 2024-01-01T01:00:00 | TIMESTAMP '2024-01-01 01:00:00'",
                 "jsonb | 1.5 | 1.50 | 1.5::VARCHAR"
             })
     void textIsReadAsAnotherTypeOnlyIfItsSpellingSurvives(String type, String exact, String lossy, String exported)
@@ -53,6 +55,40 @@ abstract class DatabaseContract extends OnDatabase {
 
         admin.execute("UPDATE codes SET code = '" + lossy + "'");
         assertRefused(Code.VALUE_INVALID, () -> compare("codes", job, certified));
+    }
+
+    @Test
+    void twoJsonValuesAreNeverOneBoolAndTheRefusalNamesTheKey() throws Exception {
+        admin.execute("CREATE TABLE flags (id int PRIMARY KEY, flag " + (postgres() ? "jsonb" : "json")
+                + "); INSERT INTO flags VALUES (7, 'true')");
+        Job job = job("flag: bool");
+        Digest certified = certify(job, "SELECT 7 AS id, true AS flag");
+        assertThat(compare("flags", job, certified).rows()).isOne();
+
+        admin.execute("UPDATE flags SET flag = '1'");
+        assertThat(assertRefused(Code.VALUE_INVALID, () -> compare("flags", job, certified)))
+                .contains("id='7'");
+        admin.execute("UPDATE flags SET flag = '{}'");
+        assertRefused(Code.VALUE_INVALID, () -> compare("flags", job("flag: list<int>"), certified));
+    }
+
+    @Test
+    void theSourcesUnitsAndNullsReachItsTable() throws Exception {
+        admin.execute(
+                ("CREATE TABLE counts (id int PRIMARY KEY, made bigint, day int, born date, took timestamp NULL, bits @, raw @);"
+                                + " INSERT INTO counts VALUES (1, -1700000000123, 3, '2024-01-01', '1970-01-01 01:02:03', 'ab', 'none')")
+                        .replace("@", postgres() ? "bytea" : "blob"));
+        Job job = jobWithSource(
+                "made: timestamp, day: date, born: int, took: time, bits: int, raw: bytes",
+                "units: {made: millis, day: days, born: year, took: since-1970, bits: little-endian}, nulls: {raw: none}");
+        Digest certified = certify(
+                job,
+                "SELECT 1 AS id, -1700000000123 AS made, 3 AS day, DATE '2024-01-01' AS born,"
+                        + " TIMESTAMP '1970-01-01 01:02:03' AS took, 'ab'::BLOB AS bits, 'none'::BLOB AS raw");
+        assertThat(compare("counts", job, certified).rows()).isOne();
+
+        admin.execute("UPDATE counts SET made = made + 1");
+        assertRefused(Code.DATABASE_DIFFERS, () -> compare("counts", job, certified));
     }
 
     @Test

@@ -99,7 +99,10 @@ class DatabaseInputTest extends OnDatabase {
     /** Plans the table as a survey does. */
     private final class ReadAfresh implements Input<Bounds> {
         private final DatabaseInput opener = new DatabaseInput(
-                DatabaseInputTest.this::connect, 0, outage -> new IllegalStateException(outage.reason()));
+                DatabaseInputTest.this::connect,
+                0,
+                List.of("id"),
+                outage -> new IllegalStateException(outage.reason()));
 
         @Override
         public Snapshot<Bounds> snapshot() throws IOException {

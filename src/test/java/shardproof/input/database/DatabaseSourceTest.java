@@ -290,6 +290,32 @@ class DatabaseSourceTest extends OnNotes {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"oid, int, 4711", "oid[], list<int>, ARRAY[4711]"})
+    void anOidThatNamesALargeObjectIsRefusedUnlessItIsGivenUp(String stored, String type, String value)
+            throws Exception {
+        admin.execute(
+                "DELETE FROM notes WHERE id > 0; ALTER TABLE notes ALTER body TYPE " + stored + " USING " + value);
+        try (var duck = new DuckDb(1)) {
+            duck.execute("COPY (SELECT 0 AS id, " + value + " AS body) TO "
+                    + DuckDb.quote(root.resolve("archive/first.parquet")));
+        }
+        describeSource("");
+        String job = Files.readString(jobFile);
+        Files.writeString(jobFile, job.replace("body: string", "body: " + type));
+        verify(0);
+
+        admin.execute("SELECT lo_from_bytea(4711, 'only here')");
+        assertThat(verify(3).path("reason").asString()).contains("large objects");
+
+        Files.writeString(
+                jobFile,
+                job.replace(", body: string", "")
+                        .replace("notes, ", "notes, uncompared: [body]")
+                        .replace("archive/", "archive/, uncompared: [body]"));
+        verify(0);
+    }
+
     @Test
     void anEmptyTableIsAnAbsentSource() throws Exception {
         describeSource("");

@@ -2,6 +2,7 @@ package shardproof.input.database;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.sql.Connection;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -16,6 +17,8 @@ import shardproof.common.Code;
 class DecodingSlotsTest extends OnNotes {
     private static final String CREATE_SLOT =
             "SELECT pg_create_logical_replication_slot('side', 'test_decoding', temporary => true)";
+
+    private static final String NO_STANDBYS = "--sql-allow=standby-slots";
 
     private static DatabaseServer primary;
 
@@ -48,7 +51,7 @@ class DecodingSlotsTest extends OnNotes {
 
     @Test
     void aSlotStopsADeleteUnlessItIsAllowed() throws Exception {
-        release(0, "--sql=delete", "--sql-allow=it's $guard$");
+        release(0, "--sql=delete", "--sql-allow=it's $guard$", NO_STANDBYS);
         admin.execute(CREATE_SLOT);
 
         assertThat(Result.of(server.psql(name, script))
@@ -56,9 +59,9 @@ class DecodingSlotsTest extends OnNotes {
                         .err())
                 .contains("ERROR:  shardproof:", "slot side");
         assertThat(rowsLeft()).isEqualTo(250);
-        assertThat(refusal("--sql=delete")).isEqualTo("database-side-effect");
+        assertThat(refusal("--sql=delete", NO_STANDBYS)).isEqualTo("database-side-effect");
 
-        release(0, "--sql=delete", "--sql-allow=side");
+        release(0, "--sql=delete", "--sql-allow=side", NO_STANDBYS);
         runScript(0);
         assertThat(rowsLeft()).isZero();
     }
@@ -81,16 +84,15 @@ class DecodingSlotsTest extends OnNotes {
                     () -> database.requireSafe(selection, new ScriptOptions(ScriptOptions.Action.DELETE, List.of())));
             assertThat(refusal("--sql=delete")).isEqualTo("database-side-effect");
 
-            release(0, "--sql=delete", "--sql-allow=standby-slots");
+            release(0, "--sql=delete", NO_STANDBYS);
             runScript(0);
             await(capture, "SELECT 1 FROM pg_logical_slot_peek_changes('side', NULL, NULL) WHERE data LIKE '%DELETE%'");
         }
     }
 
     @Test
-    void aStandbyThatIsNotConnectedCountsTooButDecodesNoDrop() throws Exception {
-        release(0, "--sql=delete");
-        admin.execute("SELECT pg_create_physical_replication_slot('away', temporary => true)");
+    void aStandbyThatLeavesNoSignCountsTooButDecodesNoDrop() throws Exception {
+        Files.writeString(script, deleteScript(assertSlicesCoverEachRowOnce("notes", 250)));
         runScript(PSQL_SCRIPT_FAILED);
         assertThat(refusal("--sql=delete")).isEqualTo("database-side-effect");
         release(0, "--sql=drop");

@@ -125,8 +125,14 @@ class GuardScriptTest extends OnDatabase {
                 "CREATE RULE side AS ON DELETE TO notes DO ALSO NOTIFY gone"
             })
     void whatWouldReachOtherRowsIsRefusedByName(String hazard) throws Exception {
+        TableContent content = content("notes");
         admin.execute(hazard);
         assertThat(assertChangesNothing(delete)).contains("side");
+        assertThat(assertRefused(
+                        Code.DATABASE_SIDE_EFFECT,
+                        () -> database.requireSafe(
+                                content.selection(), new ScriptOptions(ScriptOptions.Action.DELETE, List.of()))))
+                .contains("side");
     }
 
     @ParameterizedTest
@@ -151,6 +157,51 @@ class GuardScriptTest extends OnDatabase {
                 .contains("side");
         run(deleteScript(partition, "side")).expect(0);
         assertThat(ids()).isEqualTo(UNCERTIFIED);
+    }
+
+    @Test
+    void aTriggerThatTheReleaseWasAllowedMustBeDisabledForTheScript() throws Exception {
+        admin.execute("CREATE TRIGGER side AFTER DELETE ON notes EXECUTE FUNCTION nothing()");
+        TableContent content = content("notes");
+        database.requireSafe(content.selection(), new ScriptOptions(ScriptOptions.Action.DELETE, List.of("side")));
+        assertThat(assertChangesNothing(deleteScript(content, "side"))).contains("side");
+
+        admin.execute("ALTER TABLE notes DISABLE TRIGGER side");
+        run(deleteScript(content, "side")).expect(0);
+        assertThat(ids()).isEqualTo(UNCERTIFIED);
+    }
+
+    @Test
+    void aTableThatGetsTheNameWhileTheDropWaitsIsKept() throws Exception {
+        admin.execute("CREATE SCHEMA next; CREATE TABLE next.old AS SELECT 'only here'");
+
+        runAcrossCommit(
+                        drop,
+                        "TABLE ONLY notes",
+                        "ALTER SCHEMA public RENAME TO previous; ALTER SCHEMA next RENAME TO public")
+                .expect(PSQL_SCRIPT_FAILED);
+
+        assertThat(admin.values("TABLE public.old")).containsExactly("only here");
+        assertThat(admin.values("TABLE previous.old")).hasSize(10);
+    }
+
+    @Test
+    void aReaderOfTheParentNeitherWaitsNorDeadlocks() throws Exception {
+        runAcrossCommit(drop, "TABLE ONLY notes", "SET LOCAL lock_timeout = 100; TABLE notes")
+                .expect(0);
+        assertThat(ids()).isEqualTo(UNCERTIFIED);
+    }
+
+    @Test
+    void aWriterOfTheParentGoesFirstUntilThePartitionIsDetached() throws Exception {
+        Result stopped = runAcrossCommit(drop, "TABLE ONLY notes", "UPDATE notes SET body = '' WHERE body = 'é11'");
+        assertThat(stopped.expect(PSQL_SCRIPT_FAILED).err())
+                .contains("DETACH PARTITION")
+                .doesNotContain("deadlock detected");
+
+        admin.execute("ALTER TABLE notes DETACH PARTITION old CONCURRENTLY");
+        admin.execute("BEGIN; UPDATE notes SET body = 'busy'");
+        assertThat(run(drop).expect(0).err()).contains("dropped the table");
     }
 
     @Test
@@ -312,7 +363,7 @@ class GuardScriptTest extends OnDatabase {
     void namesStayText() throws Exception {
         String odd = "\"a\"\"'; $guard$ ?\n\\q :x %s {d} 😀\"";
         admin.execute(("CREATE SCHEMA @; GRANT USAGE ON SCHEMA @ TO reader;"
-                        + " CREATE TABLE @.@ (@ text, t int, hash int, found_rows int, pass int, PRIMARY KEY (@, pass),"
+                        + " CREATE TABLE @.@ (@ text, t int, hash int, found_rows int, pass int, members int, locked int, PRIMARY KEY (@, pass),"
                         + " twice int GENERATED ALWAYS AS (2 * t) VIRTUAL);"
                         + " INSERT INTO @.@ SELECT $text$@$text$ || n, n, n, n, n FROM generate_series(1, 6) n")
                 .replace("@", odd));

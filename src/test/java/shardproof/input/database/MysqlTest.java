@@ -132,6 +132,27 @@ class MysqlTest extends DatabaseContract {
     }
 
     @Test
+    void aDateThatNoCalendarHasCanBeABound() throws Exception {
+        admin.execute("SET sql_mode = ALLOW_INVALID_DATES; CREATE TABLE days (day date PRIMARY KEY);"
+                + " INSERT INTO days VALUES ('2024-01-01'), ('2024-02-31'), ('2024-03-05')");
+        sliceRows = 1;
+        assertSlicesCoverEachRowOnce("days", 3);
+    }
+
+    @Test
+    void jsonThatIsTooLongToSendIsRefusedWithItsKey() throws Exception {
+        assumeTrue(product == Product.MYSQL);
+        // Each of these characters is printed as six.
+        admin.execute(
+                "CREATE TABLE docs (id int PRIMARY KEY, doc json);"
+                        + " INSERT INTO docs VALUES (7, JSON_ARRAY(REPEAT(CHAR(1 USING utf8mb4), @@max_allowed_packet DIV 6 + 1)))");
+        Job job = job("doc: string");
+        Digest emptied = certify(job, "SELECT 7 AS id, '' AS doc");
+        assertThat(assertRefused(Code.VALUE_INVALID, () -> compare("docs", job, emptied)))
+                .contains("id='7'", "max_allowed_packet");
+    }
+
+    @Test
     void aZeroDateIsNoNullAndTwoIsNoBool() throws Exception {
         admin.execute(
                 "CREATE TABLE odd (id int PRIMARY KEY, gone datetime, flag boolean); INSERT INTO odd VALUES (1, '0000-00-00', 2)");

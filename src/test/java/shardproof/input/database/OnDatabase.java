@@ -168,7 +168,7 @@ abstract class OnDatabase {
         List<Digest> digests = new ArrayList<>();
         try (RowScanner scanner = scanner(job)) {
             for (KeySlice slice : database.slices(selection, sliceRows)) {
-                DatabaseResult.SliceRead read = SliceScan.run(database, selection, slice, 0, scanner);
+                DatabaseResult.SliceRead read = SliceScan.run(database, selection, slice, 0, job.key(), scanner);
                 sums.add(new SliceSum(slice, read.rows(), read.sha256()));
                 digests.add(read.digest());
             }

@@ -27,7 +27,8 @@ class PostgresTest extends DatabaseContract {
             CREATE EXTENSION citext; CREATE EXTENSION hstore; CREATE EXTENSION ltree;
             CREATE TYPE mood AS ENUM ('sad', 'ok', 'happy', 'angry', 'calm', 'bored');
             CREATE DOMAIN feeling AS mood; CREATE DOMAIN amount AS numeric(10, 2); CREATE DOMAIN pair AS int[];
-            CREATE TYPE place AS (y text, gone int, x int[]); ALTER TYPE place DROP ATTRIBUTE gone
+            CREATE TYPE place AS (y text, gone int, x int[]); ALTER TYPE place DROP ATTRIBUTE gone;
+            CREATE TYPE peer AS (host inet, note xml, port int)
             """;
 
     @Override
@@ -90,6 +91,11 @@ class PostgresTest extends DatabaseContract {
                 jsonb | '{"b": 1.50, "aa": [null]}' | jsonb | '{"aa":[null],"b":1.5}'
                 jsonb | 'null' | jsonb | 'null'
                 xml | '<a>b</a>' | string | '<a>b</a>'
+                xml | '<?xml version="1.0"?><a/>' | string | '<?xml version="1.0"?><a/>'
+                xml[] | ARRAY['<?xml version="1.0"?><a/>'::xml, NULL] | list<string> | ['<?xml version="1.0"?><a/>', NULL]
+                box[] | '{(1,1),(0,0);(2,2),(1,1)}' | list<string> | ['(1,1),(0,0)', '(2,2),(1,1)']
+                peer | ROW('10.0.0.1', '<?xml version="1.0"?>', 80) | struct<host: string, note: string, port: int> | {'host': '10.0.0.1', 'note': '<?xml version="1.0"?>', 'port': 80}
+                peer[] | ARRAY[ROW('::1', 'a', NULL)::peer, NULL] | list<struct<host: string, note: string, port: int>> | [{'host': '::1', 'note': 'a', 'port': NULL::INT}, NULL]
                 mood | 'ok' | string | 'ok'
                 feeling | 'sad' | string | 'sad'
                 amount | 1.5 | decimal | 1.5
@@ -224,6 +230,28 @@ class PostgresTest extends DatabaseContract {
         for (String values :
                 List.of("'[0:1]={1,2}', 1", "'{{1},{2}}', 1", "'{}', 1.5", "'{}', 'NaN'", "'{}', 1e5000")) {
             admin.execute("UPDATE odd SET (tags, total) = (" + values + ")");
+            assertRefused(Code.VALUE_INVALID, () -> compare("odd", job, new Digest(1, 0, 0)));
+        }
+    }
+
+    @Test
+    void aChangeOfNothingButAnXmlDeclarationStopsTheScript() throws Exception {
+        admin.execute("CREATE TABLE pages (id int PRIMARY KEY, page xml); INSERT INTO pages VALUES (1, '<a/>')");
+        String script = deleteScript(assertSlicesCoverEachRowOnce("pages", 1));
+        admin.execute("UPDATE pages SET page = '<?xml version=\"1.0\"?><a/>'");
+        assertThat(runScript(script)).isNotZero();
+        assertThat(runScript(deleteScript(assertSlicesCoverEachRowOnce("pages", 1))))
+                .isZero();
+    }
+
+    @Test
+    void anArrayOfConvertedCompositesIsAListOnlyInItsPlainShape() throws Exception {
+        admin.execute(
+                "CREATE TYPE node AS (host inet); CREATE TABLE odd (id int PRIMARY KEY, nodes node[]); INSERT INTO odd VALUES (1, '{}')");
+        Job job = job("nodes: 'list<struct<host: string>>'");
+        assertThat(read("odd", job)).containsExactly(List.of("1", "[]"));
+        for (String value : List.of("{{(::1)}}", "[0:0]={(::1)}")) {
+            admin.execute("UPDATE odd SET nodes = '" + value + "'");
             assertRefused(Code.VALUE_INVALID, () -> compare("odd", job, new Digest(1, 0, 0)));
         }
     }
