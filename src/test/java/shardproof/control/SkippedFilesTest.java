@@ -268,7 +268,7 @@ class SkippedFilesTest extends OnErasures {
 
         assertThat(erase(tenants(1)).rows()).isEqualTo(WAVES * 3);
         site.delete("archive/workspace=1");
-        passes();
+        passes(0);
         site.write("job.yaml", job(0));
         passes();
         site.delete(file(0, 2));
