@@ -145,8 +145,22 @@ public interface Reply {
      *
      * @param connected those of the worker's tasks that may hold a connection to a database for one more term
      * @param workers how many the leader has
+     * @param workFolder the leader's work store, if there are tasks
      */
-    record Assigned(List<Assignment> tasks, List<String> dropped, List<String> connected, int workers) {}
+    record Assigned(
+            List<Assignment> tasks,
+            List<String> dropped,
+            List<String> connected,
+            int workers,
+            @Nullable String workFolder) {
+        public Assigned(List<Assignment> tasks, List<String> dropped, List<String> connected, int workers) {
+            this(tasks, dropped, connected, workers, null);
+        }
+
+        public Assigned in(String folder) {
+            return tasks.isEmpty() ? this : new Assigned(tasks, dropped, connected, workers, folder);
+        }
+    }
 
     record Context(JobContext context, String revision, String workFolder) {}
 

@@ -283,7 +283,7 @@ final class Coordinator implements Service {
         if (!poll.software().equals(JobContext.SOFTWARE)) {
             throw new BadInputException("this worker runs another version of shardproof than the leader");
         }
-        return scheduler.poll(poll);
+        return scheduler.poll(poll).thenApply(assigned -> assigned.in(environment.workFolder()));
     }
 
     private CompletableFuture<Reply.Done> finish(Request.Finish request) {

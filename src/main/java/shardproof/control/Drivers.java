@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -63,6 +64,7 @@ final class Drivers implements ArchiveTurns {
     /** Cancels all that the old driver began. */
     JobDriver replace(String job) {
         JobDriver driver = new JobDriver(sessions.apply(ledger.state(job)), workingSets);
+        driver.session.ofJob = name -> Optional.ofNullable(byJob.get(name)).map(other -> other.session);
         JobDriver old = byJob.put(job, driver);
         if (old != null) {
             driver.session.succeed(old.session);

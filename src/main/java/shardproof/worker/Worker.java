@@ -81,7 +81,7 @@ public final class Worker implements AutoCloseable {
     private long heartbeatMillis = HEARTBEAT.toMillis();
 
     /** What a job's ordinary tasks share, and what its light ones do. */
-    private record Contexts(TaskContext whole, TaskContext light, Stopwatch sinceLastTask) {}
+    private record Contexts(String workFolder, TaskContext whole, TaskContext light, Stopwatch sinceLastTask) {}
 
     private interface Step {
         void run() throws InterruptedException;
@@ -209,6 +209,9 @@ public final class Worker implements AutoCloseable {
                 lease.end();
             }
         });
+        if (reply.workFolder() != null) {
+            taskContexts.values().removeIf(each -> !each.workFolder.equals(reply.workFolder()));
+        }
         for (Assignment assignment : reply.tasks()) {
             if (held.add(assignment.id())) {
                 if (reply.connected().contains(assignment.id())) {
@@ -294,7 +297,10 @@ public final class Worker implements AutoCloseable {
                 TaskContext whole = new TaskContext(context, store, folder, slots, HEAP_BYTES, scanners);
                 whole.findings = findings::send;
                 known = new Contexts(
-                        whole, new TaskContext(whole, Assignment.SHARES_A_PLACE), Stopwatch.createUnstarted());
+                        context.workFolder(),
+                        whole,
+                        new TaskContext(whole, Assignment.SHARES_A_PLACE),
+                        Stopwatch.createUnstarted());
                 taskContexts.put(assignment.job(), known);
             }
             known.sinceLastTask.reset().start();

@@ -22,6 +22,7 @@ import shardproof.control.WatchedStore.Moment;
 import shardproof.ledger.Ledger;
 import shardproof.ledger.TaskCommand;
 import shardproof.log.local.LocalLog;
+import shardproof.task.ScanTask;
 import shardproof.worker.TaskRunner;
 import shardproof.worker.Worker;
 
@@ -60,6 +61,47 @@ class SharedFindingsTest extends OnSite {
                     goOn.countDown();
                 }
                 assertThat(verdicts(site.finish(run)).get(1)).isEqualTo(stillParquet ? MISMATCH : REFUSED);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aScanFromBeforeAFindingEndsNoDoubt(boolean staysRotten) throws IOException {
+        CountDownLatch scanned = new CountDownLatch(1);
+        CountDownLatch goOn = new CountDownLatch(1);
+        Worker.Runner runner = (given, context, beforeFile) -> {
+            var report = TaskRunner.run(given, context, beforeFile);
+            if (given.job().equals("notes")
+                    && given.task() instanceof ScanTask.Scan scan
+                    && scan.chunk().span().holds(site.path(archive(1)).toString())) {
+                scanned.countDown();
+                Uninterruptibles.awaitUninterruptibly(goOn);
+            }
+            return report;
+        };
+        try (LoneLeader leader = new LoneLeader(site)) {
+            Api api = new DirectApi(leader.control, request -> request);
+            site.use(api);
+            try (var _ = Worker.start(
+                    "test", api, site.store, site.path("spool"), 3, Executors.newCachedThreadPool(), runner)) {
+                long run = site.start(false, false);
+                Uninterruptibles.awaitUninterruptibly(scanned);
+                byte[] sound = Row.file(Row.all(1)).bytes();
+                try {
+                    site.rot(archive(1), new byte[sound.length]);
+                    assertThat(verdicts(site.verifyAs(SECOND)).get(1)).isEqualTo(REFUSED);
+                    if (!staysRotten) {
+                        site.rot(archive(1), sound);
+                    }
+                } finally {
+                    goOn.countDown();
+                }
+                site.write("job.yaml", Site.JOB);
+                site.finish(run);
+                site.verify();
+
+                assertThat(site.release(1, null).refusal() != null).isEqualTo(staysRotten);
             }
         }
     }

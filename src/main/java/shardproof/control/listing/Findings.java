@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Request;
@@ -93,7 +94,7 @@ public final class Findings {
         List<Span> spans = Stream.concat(found.pages().stream(), found.lost().stream())
                 .map(Page::span)
                 .toList();
-        CompletableFuture<Void> forgotten = findings.forget(other, spans, (_, _) -> true);
+        CompletableFuture<Void> forgotten = findings.forgetAll(other, spans);
         if (found.path() == null) {
             return forgotten;
         }
@@ -163,9 +164,12 @@ public final class Findings {
         if (own.isEmpty()) {
             return Futures.done();
         }
+        List<Span> spans = List.copyOf(own.keySet());
         boolean anyScan = own.values().stream().anyMatch(Finding::anyScan);
         return CompletableFuture.allOf(
-                forget(job, List.copyOf(own.keySet()), (id, scan) -> anyScan || !session.scans.isCurrent(id, scan)),
+                anyScan
+                        ? forgetAll(job, spans)
+                        : forget(job, keptScans(job, spans, (id, scan) -> !session.scans.isCurrent(id, scan))),
                 doubt(
                         job,
                         Objects.requireNonNull(
@@ -186,7 +190,7 @@ public final class Findings {
         return shared.isEmpty()
                 ? Futures.done()
                 : CompletableFuture.allOf(
-                        forget(other, List.copyOf(shared.keySet()), (_, _) -> true),
+                        forgetAll(other, List.copyOf(shared.keySet())),
                         doubt(
                                 other,
                                 Objects.requireNonNull(
@@ -200,7 +204,20 @@ public final class Findings {
                 && span.mayOverlap(new Span("", 0, folder, folder + LAST));
     }
 
-    private CompletableFuture<Void> forget(
+    /** Also the scans that the ledger lacks so far, and those that begin before it has forgotten what they inherit from. */
+    private CompletableFuture<Void> forgetAll(JobState job, List<Span> spans) {
+        Supplier<List<String>> overtake = () -> session.ofJob
+                .apply(job.job().name())
+                .map(other -> other.scans.overtake(spans))
+                .orElse(List.of());
+        return forget(
+                        job,
+                        Stream.concat(overtake.get().stream(), keptScans(job, spans, (_, _) -> true).stream())
+                                .toList())
+                .thenCompose(forgotten -> forget(job, overtake.get()));
+    }
+
+    private List<String> keptScans(
             JobState job, Collection<Span> spans, BiPredicate<String, ScanResult.Scanned> which) {
         List<String> scans = new ArrayList<>();
         session.ledger.results(job.job().name()).forEach((id, kept) -> {
@@ -211,6 +228,10 @@ public final class Findings {
                 scans.add(id);
             }
         });
+        return scans;
+    }
+
+    private CompletableFuture<Void> forget(JobState job, List<String> scans) {
         return scans.isEmpty()
                 ? Futures.done()
                 : append(job, new TaskCommand.Forget(job.job().name(), scans, List.of()));

@@ -89,6 +89,18 @@ final class KeptResults {
         }
     }
 
+    /** Takes back these of the results that the ledger does not have yet, and returns their ids. An entry may carry some already. */
+    List<String> recall(Predicate<Result> which) {
+        List<String> ids = uncommitted.entrySet().stream()
+                .filter(each -> which.test(each.getValue().result()))
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
+        ids.forEach(uncommitted::remove);
+        ids.forEach(batch::remove);
+        return ids;
+    }
+
     void drop(String id) {
         dropped.add(id);
     }

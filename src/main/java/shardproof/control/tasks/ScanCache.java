@@ -1,5 +1,6 @@
 package shardproof.control.tasks;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -54,6 +55,7 @@ public final class ScanCache {
     /** The reads that have yet to be held against other jobs': a scan's page, or the list of a chunk that failed. */
     private final Set<Task.Files> unchecked = new LinkedHashSet<>();
 
+    private final Map<String, Flight> flights = new HashMap<>();
     private final Set<String> checkedPages = new HashSet<>();
 
     private BiConsumer<Chunk, Refusal> onFinding = (_, _) -> {};
@@ -61,8 +63,20 @@ public final class ScanCache {
 
     private record Kept(String id, ScanResult.Scanned scan) {}
 
-    /** A scan has skipped files by what a later finding may contradict. */
-    private static final class SkipsInDoubt extends RuntimeException {}
+    /** A scan has read or skipped a file before a finding that may concern it. */
+    private static final class Overtaken extends RuntimeException {}
+
+    /** A scan whose result has not come yet. */
+    private static final class Flight {
+        final String taskId;
+        final Chunk chunk;
+        boolean overtaken;
+
+        Flight(String taskId, Chunk chunk) {
+            this.taskId = taskId;
+            this.chunk = chunk;
+        }
+    }
 
     ScanCache(Session session, KeptResults results, JobState state) {
         this.session = session;
@@ -109,6 +123,10 @@ public final class ScanCache {
     }
 
     public CompletableFuture<ScanResult.ScanOutcome> scan(Task.Files files) {
+        return scan(files, false);
+    }
+
+    private CompletableFuture<ScanResult.ScanOutcome> scan(Task.Files files, boolean again) {
         Chunk chunk = files.chunk();
         ScanResult.Scanned scanned = scanned(chunk);
         if (scanned != null) {
@@ -129,12 +147,20 @@ public final class ScanCache {
                 earlierPage(chunk),
                 tallies && chunk.owner() == FileRole.ARCHIVE,
                 offer == null ? null : offer.skipping());
+        String id = id(chunk);
+        Flight flight = flights.computeIfAbsent(
+                id, _ -> new Flight(again ? session.environment.randomId() : taskId(id, chunk), chunk));
         return session.tasks
-                .runOnce(id(chunk), chunk.owner(), task, result -> keep((ScanResult.ScanOutcome) result, offer))
+                .runOnce(
+                        flight.taskId,
+                        chunk.owner(),
+                        task,
+                        result -> keep((ScanResult.ScanOutcome) result, offer, flight))
                 .thenApply(ScanResult.ScanOutcome.class::cast)
                 .whenComplete((outcome, failure) -> {
+                    flights.remove(id, flight);
                     if (failure == null) {
-                        finished(outcome, base);
+                        finished(outcome, base, flight);
                     } else if (Futures.cause(failure) instanceof TaskFailedException
                             && TaskFailedException.of(failure) instanceof Result.Refused refused) {
                         report(chunk, refused.refusals());
@@ -143,24 +169,45 @@ public final class ScanCache {
                         }
                     }
                 })
-                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof SkipsInDoubt
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof Overtaken
                         ? scanAgain(files)
                         : CompletableFuture.failedFuture(failure));
     }
 
-    private void keep(ScanResult.ScanOutcome outcome, EarlierScans.@Nullable Offer offer) {
-        if (offer != null && !offer.stillCovers(outcome.scan())) {
-            throw new SkipsInDoubt();
+    /** A task from before a finding may still report, even to a later leader, so those after it have other ids. */
+    private String taskId(String id, Chunk chunk) {
+        JobState now = chunk.owner() == FileRole.ARCHIVE ? session.ledger.find(session.job.name()) : null;
+        return now == null || now.doubt() == null ? id : Json.sha256(id, now.doubts());
+    }
+
+    /**
+     * Lets no scan of these archive files count that is under way, since it may have read them before a finding.
+     *
+     * @return the ids of those that are on their way to the ledger, which the caller must have it forget
+     */
+    public List<String> overtake(Collection<Span> spans) {
+        Predicate<Chunk> concerned =
+                chunk -> chunk.owner() == FileRole.ARCHIVE && spans.stream().anyMatch(chunk.span()::mayOverlap);
+        flights.values().forEach(flight -> flight.overtaken |= concerned.test(flight.chunk));
+        return results.recall(result -> result instanceof ScanResult.ScanOutcome outcome
+                && concerned.test(outcome.scan().chunk()));
+    }
+
+    private void keep(ScanResult.ScanOutcome outcome, EarlierScans.@Nullable Offer offer, Flight flight) {
+        // To repeat a failed scan too would let two jobs that meet one bad file overtake each other for ever.
+        if ((flight.overtaken && outcome instanceof ScanResult.Scanned scan && scan.otherContent() == null)
+                || (offer != null && !offer.stillCovers(outcome.scan()))) {
+            throw new Overtaken();
         }
         // A faulty file may be sound at the next try, so a partial scan never stands in for its task.
-        if (outcome instanceof ScanResult.Scanned scan) {
+        if (!flight.overtaken && outcome instanceof ScanResult.Scanned scan) {
             results.keep(keptId(scan), new KeptResult(scan.chunk().owner(), scan));
         }
     }
 
     private CompletableFuture<ScanResult.ScanOutcome> scanAgain(Task.Files files) {
         earlier.refreshAfterFinding();
-        return scan(files);
+        return scan(files, true);
     }
 
     /**
@@ -263,7 +310,7 @@ public final class ScanCache {
         return Json.sha256(keptId(scan), scan.summary());
     }
 
-    private void finished(ScanResult.ScanOutcome outcome, @Nullable Kept base) {
+    private void finished(ScanResult.ScanOutcome outcome, @Nullable Kept base, Flight flight) {
         ScanResult.Scanned scan = outcome.scan();
         // A chunk that was read again may have gone back to bytes that another job has not seen.
         checkedPages.remove(scan.page());
@@ -276,7 +323,9 @@ public final class ScanCache {
         int owner = scan.chunk().owner();
         String id = outcome instanceof ScanResult.Partial ? partialId(scan) : keptId(scan);
         if (outcome instanceof ScanResult.Partial partial) {
-            results.keep(id, new KeptResult(owner, new ScanResult.Partial(scan, List.of(), List.of())));
+            if (!flight.overtaken) {
+                results.keep(id, new KeptResult(owner, new ScanResult.Partial(scan, List.of(), List.of())));
+            }
             report(scan.chunk(), ScanRefusals.refusals(session.job, List.of(partial)));
         } else if (scan.otherContent() != null) {
             onFinding.accept(scan.chunk(), scan.otherContent());

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +63,9 @@ public final class Session {
     public final JobPlaces places;
     public final ManifestSample manifests = new ManifestSample(this);
     public final NodeInspections inspections = new NodeInspections(this::run);
+
+    /** Gives the present session of any job that has one. */
+    public Function<String, Optional<Session>> ofJob = _ -> Optional.empty();
 
     private final String jobId;
     private final LedgerWriter writer;
