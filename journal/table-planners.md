@@ -1,6 +1,7 @@
 # Planning Iceberg and Delta tables
 
-[table-wiring.md](table-wiring.md) says how jobs reach these planners, and has later figures.
+[table-wiring.md](table-wiring.md) says how jobs reach these planners, and has later figures. [what-engines-read.md](what-engines-read.md) tried the engines later, and
+overturned some choices below, such as reading a widened bound both ways.
 
 ## The problem
 

@@ -53,7 +53,7 @@ COLUMNS = {
     **{f"clock_{unit}": pa.array(MOMENTS, pa.timestamp(unit)) for unit in ("ms", "us", "ns")},
     "null": pa.nulls(2),
     "list": pa.array([[1, None, None], None, []]),
-    "full_list": pa.array([[1, 2]]),
+    "full_list": pa.array([[row, 7] for row in range(3)]),
     "map": pa.array([[("k", 1)], None, []], pa.map_(pa.string(), pa.int64())),
     "struct": pa.array([{"a": 1}, None, {"a": None}]),
 }
@@ -125,7 +125,7 @@ def rows(values: pa.Array) -> pa.Table:
 
 
 def in_list(values: pa.Array) -> pa.Array:
-    return pa.ListArray.from_arrays([0, len(values)], values)
+    return pa.ListArray.from_arrays([0, len(values), len(values), 2 * len(values)], pa.concat_arrays([values] * 2))
 
 
 def retyped(stored: str, kind: str) -> Iterator[Import]:

@@ -26,8 +26,17 @@ STORIES = {
         "full_list",
         [
             "SET spark.sql.parquet.writeLegacyFormat = true",
-            "INSERT OVERWRITE DIRECTORY '{p}' USING parquet SELECT 0L AS id, array(1L, 2L) AS v",
+            "INSERT OVERWRITE DIRECTORY '{p}' USING parquet SELECT id, array(id, 7L) AS v FROM range(0, 3, 1, 1)",
             "CONVERT TO DELTA parquet.`{p}`",
+        ],
+    ),
+    "iceberg__spark__two_level_list": (
+        "full_list",
+        [
+            "CREATE TABLE {t} (id BIGINT, v ARRAY<BIGINT>) USING iceberg",
+            "SET spark.sql.parquet.writeLegacyFormat = true",
+            "INSERT OVERWRITE DIRECTORY '{p}/data' USING parquet SELECT id, array(id, 7L) AS v FROM range(0, 3, 1, 1)",
+            "CALL ice.system.add_files('{t}', '`parquet`.`{p}/data`')",
         ],
     ),
     "delta__spark__legacy_calendar": ("old_date", ["SET spark.sql.parquet.datetimeRebaseModeInWrite = LEGACY", LOAD]),

@@ -59,7 +59,7 @@ public enum Misreading {
 
     private static final class Cure {
         static final String LOAD =
-                "Delete the file's rows from the table, and have an engine insert them from the source";
+                "Have an engine read the file as plain Parquet and insert its rows, then take the file out of the table";
         static final String NO_BOUNDS =
                 "Leave the column out of the table's property delta.dataSkippingStatsColumns, and have Spark rewrite the file";
         static final String REPARTITION = "Partition the table by another column";
@@ -97,7 +97,7 @@ public enum Misreading {
         return new FileFault(
                         Code.READ_BACK,
                         cause.replace("%s", detail) + ", so " + names + " may miss rows, change them or fail. " + cure
-                                + ", and keep the source until verify passes" + statement)
+                                + ", and keep the original file until verify or audit passes" + statement)
                 .inColumn(column);
     }
 }

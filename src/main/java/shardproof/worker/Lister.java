@@ -146,7 +146,8 @@ final class Lister {
             throw e;
         } catch (InputException e) {
             throw new RefusalException(
-                    e.refusal().code() == Code.CREDENTIALS
+                    Set.of(Code.CREDENTIALS, Code.FILE_OVER_LIMIT)
+                                    .contains(e.refusal().code())
                             ? Result.Refused.of(e.refusal())
                             : Result.Refused.finding(e.refusal()));
         } catch (FileChangedException e) {

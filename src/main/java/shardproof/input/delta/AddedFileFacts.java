@@ -184,6 +184,10 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
             return HEX.formatHex(out.array(), 0, out.size());
         }
         String text = stated.asString();
+        // This bound claims nothing, so a file stays the same when Spark's checkpoint drops it.
+        if (field.type() == ColumnType.BOOL && text.equals(String.valueOf(upper))) {
+            return null;
+        }
         try {
             byte[] value = parse(field, text);
             if (!upper || field.type() != ColumnType.TIMESTAMP || value.length < Encoding.TIMESTAMP_BYTES) {

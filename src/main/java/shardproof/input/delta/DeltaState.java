@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.format.RowReader;
 import shardproof.input.InputException;
 import shardproof.input.Snapshot;
+import shardproof.input.table.MetadataBudget;
 import shardproof.input.table.TableFaults;
 import shardproof.input.table.TableFolder;
 import shardproof.store.StoredFile;
@@ -44,6 +45,14 @@ final class DeltaState {
         reads = table.reads();
         this.segment = segment;
         root = table.root();
+        MetadataBudget.PROCESS.require(
+                root + LogSegment.FOLDER,
+                Stream.concat(
+                                segment.commits().stream(),
+                                segment.compactions().stream().map(LogSegment.Compaction::file))
+                        .mapToLong(StoredFile::size)
+                        .sum(),
+                "have an engine write a checkpoint");
         for (StoredFile file : segment.checkpoint()) {
             LogFiles.read(
                     table,

@@ -8,15 +8,12 @@ import static shardproof.row.ColumnType.STRING;
 import static shardproof.row.ColumnType.STRUCT;
 
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.util.List;
 import shardproof.common.Json;
-import shardproof.format.FileContent;
 import shardproof.format.RowReader;
 import shardproof.format.TableBinding;
 import shardproof.format.TableField;
 import shardproof.input.InputException;
-import shardproof.input.RangedContent;
 import shardproof.input.table.MetadataRows;
 import shardproof.input.table.TableFaults;
 import shardproof.input.table.TableFolder;
@@ -58,9 +55,6 @@ final class LogFiles {
     /** A checkpoint's column of removed files. */
     static final List<TableField> TOMBSTONES = List.of(field("remove", STRUCT, field("path", STRING), VECTOR));
 
-    /** A larger Parquet file is fetched in ranges, since a reader needs few of its columns or row groups. */
-    private static final long WHOLE_BYTES = 16 << 20;
-
     private static final ObjectReader LINES =
             Json.MAPPER.reader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
@@ -93,12 +87,10 @@ final class LogFiles {
             throws IOException {
         try {
             if (isParquet(file)) {
-                FileContent content = file.size() <= WHOLE_BYTES
-                        ? FileContent.of(MemorySegment.ofArray(table.read(file)))
-                        : new RangedContent(file.size(), (offset, length) -> table.read(file, offset, length));
+
                 MetadataRows.read(
                         file.path(),
-                        content,
+                        table.content(file),
                         new TableBinding(TableSettings.Format.DELTA, TableBinding.Match.NAMES, columns),
                         groups,
                         visitor);

@@ -7,7 +7,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +27,6 @@ import org.apache.iceberg.util.PartitionMap;
 import org.apache.iceberg.util.PartitionSet;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
-import shardproof.format.FileContent;
 import shardproof.format.RowReader;
 import shardproof.format.TableBinding;
 import shardproof.format.TableField;
@@ -95,6 +93,13 @@ final class DeleteFiles {
 
     boolean isEmpty() {
         return byDataFile.isEmpty() && byPartition.isEmpty() && global.isEmpty();
+    }
+
+    /** The stored bytes of the deletes that serve only this data file. */
+    long ownBytes(DataFile data) {
+        return byDataFile.get(data.location()).stream()
+                .mapToLong(file -> Objects.requireNonNullElse(file.contentSizeInBytes(), file.fileSizeInBytes()))
+                .sum();
     }
 
     /** Reads the deleted positions for one part, on any threads. A delete file that serves a whole partition is read once, if its positions fit the budget. */
@@ -199,8 +204,8 @@ final class DeleteFiles {
             }
             Map<String, RoaringBitmap> positions = new HashMap<>();
             long[] complete = {0};
-            FileContent content = FileContent.of(MemorySegment.ofArray(folder.read(file)));
-            long rows = MetadataRows.read(path, content, POSITIONS, RowReader.RowGroups.ALL, row -> {
+
+            long rows = MetadataRows.read(path, folder.content(file), POSITIONS, RowReader.RowGroups.ALL, row -> {
                 if (row.has(PATH.name()) && row.path(POSITION.name()).isNumber()) {
                     complete[0]++;
                     DeletedRows.add(

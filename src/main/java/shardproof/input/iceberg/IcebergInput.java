@@ -123,7 +123,7 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
         };
         for (ManifestFile manifest : manifests) {
             new ManifestReading(folder, state.specs())
-                    .dataFiles(manifest, files -> ahead.forEach(files, _ -> 0, deletes::of, visit));
+                    .dataFiles(manifest, files -> ahead.forEach(files, index::ownBytes, deletes::of, visit));
         }
         return Set.copyOf(Sets.union(folder.reads(), state.reads()));
     }

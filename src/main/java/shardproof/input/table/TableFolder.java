@@ -14,7 +14,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Sha256;
+import shardproof.format.FileContent;
 import shardproof.input.InputException;
+import shardproof.input.RangedContent;
 import shardproof.store.Listing;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
@@ -31,6 +33,8 @@ import shardproof.workstore.ReadAhead;
 public record TableFolder(Store store, Listing listing, String root, Set<Read> reads) {
     /** Metadata that is held in memory whole may be no larger. */
     private static final int MAX_READ_BYTES = 1 << 30;
+
+    private static final long WHOLE_BYTES = Math.min(16 << 20, MetadataBudget.PROCESS.heapBytes() / 32);
 
     /** A listing passes over this many other files before it starts again at the next wanted one: one page of S3. */
     private static final int REMOTE_GAP_FILES = 1000;
@@ -168,6 +172,13 @@ public record TableFolder(Store store, Listing listing, String root, Set<Read> r
         return noted(file, offset, bytes);
     }
 
+    /** A Parquet file of the metadata, of which a large one is fetched in ranges. */
+    public FileContent content(StoredFile file) throws IOException {
+        return file.size() <= WHOLE_BYTES
+                ? FileContent.of(MemorySegment.ofArray(read(file)))
+                : new RangedContent(file.size(), (offset, length) -> read(file, offset, length));
+    }
+
     private byte[] noted(StoredFile file, long offset, byte[] bytes) {
         reads.add(new Read(file, offset, bytes.length, Sha256.hex(bytes)));
         return bytes;
@@ -178,6 +189,7 @@ public record TableFolder(Store store, Listing listing, String root, Set<Read> r
             throw TableFaults.unsupported(
                     file.path(), "metadata of more than " + MAX_READ_BYTES + " bytes is not read");
         }
+        MetadataBudget.PROCESS.require(file.path(), length, "have an engine expire snapshots and rewrite the metadata");
         return new byte[(int) length];
     }
 

@@ -11,6 +11,7 @@ import static shardproof.input.delta.DeltaFolder.with;
 import static shardproof.input.delta.DeltaFolder.withStatistics;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,9 +23,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.Code;
+import shardproof.common.KnownBug;
 import shardproof.input.Inputs;
 import shardproof.job.Job;
 import shardproof.job.SideSettings;
+import shardproof.store.StoredFile;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Logs that Spark and delta-rs read in different ways, or that declare more of the rows than their types. */
@@ -142,6 +145,62 @@ class DeltaReadingsTest {
         assertThatThrownBy(this::rows).hasMessageContaining("'body.b'");
         job = Inputs.withArchive(job, new SideSettings(null, Map.of(), List.of("body.b"), List.of()));
         assertThat(rows()).hasSize(1);
+    }
+
+    @Test
+    void commitsThatWouldExhaustTheHeapAreRefusedUntilACheckpoint() throws Exception {
+        ObjectNode add = delta.write("SELECT 1 AS id");
+        commit("'string'", add);
+        for (int commits = 0; commits < 8; commits++) {
+            try (var sparse = new RandomAccessFile(delta.commit(add).toFile(), "rw")) {
+                sparse.setLength(Runtime.getRuntime().maxMemory() / 64);
+            }
+        }
+        assertThat(refusal()).isEqualTo(Code.FILE_OVER_LIMIT);
+        delta.checkpoint(".checkpoint.parquet", List.of(protocol(), metadata(COLUMNS, "", ""), add));
+        assertThat(rows()).hasSize(1);
+    }
+
+    @Test
+    void aCheckpointThatDropsTheBoundsOfBothBooleansChangesNoFile() throws Exception {
+        assertOutlastsACheckpointWithoutBounds(false);
+    }
+
+    @Test
+    @KnownBug("a checkpoint that drops a file's bounds voids its verdicts")
+    void aCheckpointThatDropsAnyOtherBoundChangesNoFile() throws Exception {
+        assertOutlastsACheckpointWithoutBounds(true);
+    }
+
+    @Test
+    @KnownBug("a generated partition is not held to its expression, by which Spark skips files")
+    void aGeneratedPartitionIsHeldToItsExpression() throws Exception {
+        job = Inputs.job(delta.folder, "id int", "body timestamp", "day date");
+        String columns = COLUMNS.replace("string", "timestamp")
+                + ", {'name': 'day', 'type': 'date', 'metadata': {'delta.generationExpression': 'CAST(body AS DATE)'}}";
+        ObjectNode add = delta.write("SELECT 1 AS id, TIMESTAMPTZ '2024-01-02 03:00:00Z' AS body");
+        delta.commit(protocol(), metadata(columns, "'day'", ""), with(add, "'partitionValues': {'day': '2024-01-01'}"));
+        assertThat(refusal()).isEqualTo(Code.READ_BACK);
+    }
+
+    @Test
+    @KnownBug("the statistics of an uncompared column are not checked, so a filter on it can miss rows")
+    void theStatisticsOfAnUncomparedColumnAreHeldToItsRows() throws Exception {
+        job = Inputs.withArchive(
+                Inputs.job(delta.folder, "id int"), new SideSettings(null, Map.of(), List.of("body"), List.of()));
+        commit("'string'", withStatistics(delta.write("SELECT 1 AS id, 'b' AS body"), "{'maxValues': {'body': 'a'}}"));
+        assertThat(refusal()).isEqualTo(Code.READ_BACK);
+    }
+
+    private void assertOutlastsACheckpointWithoutBounds(boolean least) throws IOException {
+        job = Inputs.job(delta.folder, "id int", "body bool");
+        ObjectNode add = delta.write("SELECT 1 AS id, true AS body");
+        commit("'boolean'", withStatistics(add, "{'minValues': {'body': " + least + "}, 'maxValues': {'body': true}}"));
+        StoredFile before = Inputs.splits(DeltaFolder.input(job)).getFirst().identity();
+        delta.checkpoint(
+                ".checkpoint.parquet",
+                List.of(protocol(), metadata(COLUMNS.replace("string", "boolean"), "", ""), add));
+        assertThat(Inputs.splits(DeltaFolder.input(job)).getFirst().identity()).isEqualTo(before);
     }
 
     private void commit(String type, ObjectNode add) throws IOException {

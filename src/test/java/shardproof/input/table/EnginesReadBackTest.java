@@ -92,7 +92,8 @@ class EnginesReadBackTest {
     void everydayTablesPassAndSoDoCuredOnes() {
         assertThat(tables)
                 .filteredOn(
-                        name -> name.matches(".*__(everyday_.*|cured_.*|partition_everyday_(bool|int..|string|date))"))
+                        name -> name.matches(
+                                ".*__(everyday_.*|cured_.*|(?<same>.*)_as_\\k<same>(_plain|_in_list)?|partition_everyday_(bool|int..|string|date))"))
                 .hasSizeGreaterThan(95)
                 .filteredOn(name -> !passes(name, _ -> true))
                 .isEmpty();

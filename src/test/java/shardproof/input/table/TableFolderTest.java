@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -12,8 +14,10 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import shardproof.common.KnownBug;
 import shardproof.input.InputException;
 import shardproof.input.Inputs;
 import shardproof.store.Listing;
@@ -40,6 +44,14 @@ class TableFolderTest {
         } else {
             assertThat(table.pathOf(location)).isEqualTo(path);
         }
+    }
+
+    @Test
+    @KnownBug("a table is refused as damaged if the store's listing lacks one of its files")
+    void aFileThatOnlyTheListingLacksIsFound(@TempDir Path folder) throws IOException {
+        String path = Files.writeString(folder.resolve("a.parquet"), "rows").toString();
+        assertThat(new TableFolder(Inputs.LOCAL, listing(List.of()), folder + "/").find(path))
+                .isNotNull();
     }
 
     @Test

@@ -1,0 +1,58 @@
+# What engines read from a table
+
+## The problem
+
+0.7.0 promised to compare what a query would see. But it accepted a stored type by arithmetic on widths, dropped whatever a schema said beside the type, and took the kinder of two
+readings where engines differ. Testers (models) released fifteen tables from which Spark or delta-rs read other rows, or none. The one cause was that the unknown counted as harmless.
+
+## The trials
+
+`tools/lakehouse/read_back_cases.py` makes about 1,000 tables of one column each. Some import a file of pyarrow's under each table type that might take it: with a dictionary, without one, and
+inside a list. Others try each encoding and codec. The rest are written by each engine with its defaults, from everyday and odd values, with and without partitions. Spark 4.1.2, pyiceberg 0.11.1
+and both readers of delta-rs 1.5.0 then scan each table, and look up each value by a filter. `src/test/resources/misread-tables.txt` records every failure.
+
+Reasoning would have missed most of the results:
+
+| We guessed | The engines showed |
+|---|---|
+| Text and bytes are interchangeable. | They are in Delta. In Iceberg, both engines fail on either under the other's type. |
+| Spark reads the same encodings in both formats. | It fails on RLE booleans only in Iceberg, and on byte stream split only in Delta. |
+| A small unsigned integer fits an int. | In Iceberg, Spark reads it only without a dictionary and outside lists. |
+| UUIDs are cured by dropping the table's bounds. | Spark then skips the row group by Parquet's statistics, in the same signed order. Both must go. |
+| NaN is only a matter of the log's bounds. | Parquet's maximum hides it from both of Delta's engines too. Spark logs NaN as the bound, and delta-rs then misses every other row. |
+| Engines allow for a cut upper bound of a text. | delta-rs does not. Both writers raise the bounds that they cut, so nothing needs the allowance. |
+| A partition value is harmless. | pyiceberg misses a double such as 0.1, Spark fails on `fixed`, and delta-rs spells -70.50 as `-70.-50`. |
+
+The trials had faults of their own. A list in the two-level layout read well while its file had one row, so lists now have three. Two rounds of delta-rs's failures on timestamps came from our own literals.
+The tables are still tiny, so a fault that needs several pages or batches would not show.
+
+## The design
+
+| Decision | Options, and why |
+|---|---|
+| `StoredForms` lists what is accepted. | Mending the arithmetic would have left the next unknown form passing. Only decimals keep a rule, since they have too many types to list. |
+| Nearly every new refusal is a deferred `read-back`. | A refusal while planning is simpler, but would stop the audits of shards that 0.7.0 released. So a flaw in the metadata travels with its file. Only a log whose rows are in doubt is refused whole. |
+| `archive.notReadBy` names one engine. | An entry under `assume` was the other option, but an edit of those has no file read again, and this one must. A switch for each trap would let an operator wave through a real loss. One engine must remain. |
+| Unknown field metadata is refused only under `delta.` and `__`. | Users and connectors put notes there, such as `comment` and `scale`. Refusing all unknown keys would refuse everyday tables. |
+| pyiceberg's files are known by their names. | Field ids on every column were the other sign. But Protobuf and Thrift exporters write ids too, so that needed a new setting to overrule it. A renamed file is no longer one that the table names. |
+| The suite asks the engines for one table in 23. | Spark took 12 minutes for all of them on a busy machine. Every run holds the product to the whole record, and `-Dengines.every=1` holds the record to the engines. Do that after raising an engine's version. |
+
+The reader's version rose with this work. Kept plans, listings and scans all depend on it, and no earlier verdict passes the gate. We checked that by hand on a state of 0.7.0 with a table in milliseconds:
+`check` and `release` asked for a new `verify`, which refused the table. A shard that was already released got no certificate, passed its audit with a remark, and passed without one after the cure.
+
+## Cost
+
+Speed was not measured. A date or timestamp in Delta gets one more pass over its stored values. A `CHAR(n)`, and a nested column with a required part, are encoded value by value. So is a UUID that has bounds, unless Spark is ruled out.
+An Iceberg table with random UUIDs is now refused by default, and so is a Delta table with NaN.
+
+## Left open
+
+- **A generated Delta partition is not held to its expression.** Spark evaluates it in the reader's time zone, so a table that is right in one zone loses rows in any other. Checking in UTC would refuse sound tables and still pass misread ones. It needs the zone as a statement in the job.
+- **A checkpoint that drops statistics voids verdicts.** Claims are part of a file's version, because a new claim must be checked. Only claims that say nothing are left out now. Telling a dropped claim from a new one needs the old claims, of which a manifest has only a hash.
+- **A file that the listing lacks** is refused. `Store` has no request that gives one file's version.
+- **Statistics of uncompared columns** are not checked, since their values are never decoded.
+
+## Found to be no bug
+
+- Spark's `v = 0` misses -0.0 in Iceberg. It misses it in the source's plain Parquet file as well, so the table gives what the source gave.
+- By reasoning alone: engines read a Delta commit that is cut at a line's end as we do, so the comparison sees any row that it loses or brings back.
