@@ -118,7 +118,8 @@ final class BucketJoins {
                 scans.summaries(),
                 archive.summariesOf(shard),
                 compared.source().repeats() > 0);
-        return session.run(task)
+        return sides.failures()
+                .watch(session.run(task))
                 .thenCompose(buckets -> {
                     chosen.put(shard, buckets);
                     return read(shard, scans, buckets.cells());
@@ -129,12 +130,13 @@ final class BucketJoins {
     private CompletableFuture<List<OffenderResult.Records>> read(int owner, ScanStage.Scans scans, Ref cells) {
         return Futures.each(
                 scans.batches(sides.listing().bytes()),
-                batch -> session.scans.watchSecondRead(
-                        owner,
-                        session.tasks.run(
+                batch -> sides.failures()
+                        .watch(session.scans.watchSecondRead(
                                 owner,
-                                new OffenderTask.ReadBuckets(
-                                        list, Side.of(owner), batch.stored(), batch.bytes(), cells))));
+                                session.tasks.run(
+                                        owner,
+                                        new OffenderTask.ReadBuckets(
+                                                list, Side.of(owner), batch.stored(), batch.bytes(), cells)))));
     }
 
     private CompletableFuture<List<Void>> join(int shard, List<OffenderResult.Records> ofArchive) {
@@ -154,7 +156,7 @@ final class BucketJoins {
                     archived,
                     slice,
                     OffenderTask.Labels.plain(session.job.key().size()));
-            return session.run(task).thenAccept(keys -> add(task, keys));
+            return sides.failures().watch(session.run(task)).thenAccept(keys -> add(task, keys));
         });
     }
 

@@ -1,0 +1,13 @@
+# An archive that was moved in part fails its audit (open)
+
+**Found by** the tester of stores and plain files (a model).
+
+**How it showed.** A second job released one month of an archive into a colder one. The first job's audit was MISMATCH under either path, although no row was lost.
+
+**Cause.** An obligation has one home, and all its rows must be proved there.
+
+**Fix.** None yet. A digest is a sum, so a proof could add the rows of two homes. The gate could record the second home when it moves part of an obligation.
+
+**Cost.** None so far.
+
+**Test.** `SplitHomeTest.theAuditFindsTheRowsInBothArchives` is expected to fail.
