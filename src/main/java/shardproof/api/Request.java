@@ -447,6 +447,15 @@ public sealed interface Request<R> {
     @Route("/v1/import-node")
     record ImportNode(byte[] bytes) implements Request<Reply.Done> {}
 
+    /** Reads one run of a key index that an {@link Export} names. The reply is empty if the work store has lost it. */
+    @Route("/v1/export-keys")
+    record ExportKeys(String name, Ref run) implements Request<Reply.Content> {}
+
+    /** Keeps such a run, as after an {@link Import}. */
+    @SuppressWarnings("ArrayRecordComponent")
+    @Route("/v1/import-keys")
+    record ImportKeys(Ref run, byte[] bytes) implements Request<Reply.Done> {}
+
     /** A step in fetching every offending key. */
     sealed interface OfFullList<R> extends Request<R> {
         /** The job's. */

@@ -1,6 +1,5 @@
 package shardproof.cli;
 
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -11,7 +10,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
-import java.util.zip.ZipException;
+import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -87,33 +86,30 @@ final class InspectEvidenceCommand extends Subcommand {
         } catch (BadEvidenceException e) {
             remark(file + ": FAILS: " + e.getMessage());
             return false;
-        } catch (ZipException | EOFException e) {
-            remark(file + ": FAILS: it is damaged: " + e.getMessage());
-            return false;
         }
     }
 
     private boolean inspectFolder(EvidenceFolder folder, String key) throws IOException {
         List<Path> documents = folder.documents();
         var sealed = new SealedExport(folder);
-        if (documents.isEmpty() && !(sealed.exists() && passphrase.given())) {
+        SortedSet<Path> damaged = folder.damagedFiles();
+        if (folder.isZipped() && !sealed.exists()) {
+            damaged.add(sealed.file());
+        }
+        damaged.forEach(file -> remark(file + ": FAILS: it is damaged or missing"));
+        if (damaged.isEmpty() && documents.isEmpty() && !(sealed.exists() && passphrase.given())) {
             throw new BadInputException(evidence
                     + (sealed.exists()
                             ? ": has no release, and its obligations can be tested only with the passphrase"
                             : ": holds no signed document"));
         }
-        boolean genuine = true;
+        boolean genuine = damaged.isEmpty();
         for (Path file : documents) {
-            genuine &= passes(file, () -> inspect(file, key, folder));
+            genuine &= !damaged.contains(file) && passes(file, () -> inspect(file, key, folder));
         }
-        for (String node : folder.nodeNames()) {
-            genuine &= passes(folder.nodes().resolve(node), () -> {
-                if (folder.find(node).isEmpty()) {
-                    throw new BadEvidenceException("it is damaged");
-                }
-            });
-        }
-        return (!sealed.exists() || passes(sealed.file(), () -> inspect(sealed, key))) && genuine;
+        // The sealed file is held against the documents beside it.
+        boolean readable = damaged.stream().noneMatch(file -> folder.folder().equals(file.getParent()));
+        return readable && (!sealed.exists() || passes(sealed.file(), () -> inspect(sealed, key))) && genuine;
     }
 
     private void inspect(SealedExport sealed, String key) throws IOException, BadEvidenceException {
@@ -170,7 +166,9 @@ final class InspectEvidenceCommand extends Subcommand {
         }
         Certificate certificate = Certificate.parse(statement);
         // The output of `certificate` and `release` comes without manifests, but a bundle must have them.
-        String tree = folder != null && (Files.exists(folder.nodes()) || new SealedExport(folder).exists())
+        String tree = folder != null
+                        && (Files.exists(folder.nodes().resolve(certificate.manifestSha256()))
+                                || new SealedExport(folder).exists())
                 ? walk(certificate, folder)
                 : "not here, so not tested";
         certificateHashes.add(Sha256.hex(statement));

@@ -34,10 +34,10 @@ final class RestoreCommand extends Subcommand {
                 Reply.Imported imported = restored.imported();
                 say("Restored " + imported.job().name() + ", with the shards " + ShardSet.format(imported.shards())
                         + ".");
-                if (restored.damagedNodes() > 0) {
+                if (restored.damagedFiles() > 0) {
                     throw new BadInputException(bundleOptions.file
-                            + " is damaged: its releases are restored, but parts of" + " their manifests are not ("
-                            + restored.damagedNodes() + "). Restore another copy of it too");
+                            + " is damaged: its releases are restored, but some files of its evidence are not ("
+                            + restored.damagedFiles() + "). Restore another copy of it too");
                 }
                 bundle.warnOfLosses(export, this::remark);
                 say("Restore any newer bundle too, and then run verify.");

@@ -106,7 +106,7 @@ record Imports(Intake intake) {
         if (!forked.isEmpty()) {
             throw new BadInputException("the job is restored, but the bundle and this ledger each have an erasure or a"
                     + " withdrawal that the other lacks, so the shards " + ShardSet.format(forked)
-                    + " owe their erased rows again. Carry out every erasure that `history` lists, see with"
+                    + " pass no audit now. Carry out every erasure that `history` lists, see with"
                     + " `audit --bundle` that no other tenant differs, and then run `erase --gone --shards "
                     + ShardSet.format(forked) + "`");
         }

@@ -85,10 +85,6 @@ record Intake(
         return committed.whenComplete((_, _) -> pendingBytes.addAndGet(-bytes));
     }
 
-    CompletableFuture<Reply.Imported> restore(Caller caller, Request.Import request, @Nullable String name) {
-        return new Imports(this).restore(caller, request, name);
-    }
-
     CompletableFuture<Void> remove(String job) {
         return removals().remove(job, null, null);
     }

@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.ProviderNotFoundException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,8 +42,8 @@ public final class Bundle implements AutoCloseable {
     private final Path file;
     private final FileSystem zip;
 
-    /** What a service has taken, and how many parts of manifests were damaged and so left out. */
-    public record Restored(Reply.Imported imported, int damagedNodes) {}
+    /** What a service has taken, and how many files were damaged and so left out. */
+    public record Restored(Reply.Imported imported, int damagedFiles) {}
 
     private Bundle(Path file, FileSystem zip) {
         this.file = file;
@@ -95,6 +94,7 @@ public final class Bundle implements AutoCloseable {
             try (FileSystem zip = FileSystems.newFileSystem(draft, Map.of("create", true, "useTempFile", true))) {
                 var folder = new EvidenceFolder(zip.getPath("/"));
                 copyEvidence(export, new EvidenceExport(new ServiceEvidence(api), folder));
+                new BundledKeys(folder, export).save(api);
                 new SealedExport(folder).write(export, passphrase);
                 new CustodyEvidence(export).warnOfLosses(folder, warnings);
             }
@@ -152,7 +152,7 @@ public final class Bundle implements AutoCloseable {
      * damaged part of a manifest is left out, since the releases matter more.
      */
     public Restored restore(JobExport export, Api api) throws IOException {
-        return hand(export, api, false);
+        return new Restored(hand(export, api, false), folder().damagedFiles().size());
     }
 
     /** The same for a service that only audits the bundle, and so has no history of its own to be in doubt about. */
@@ -160,7 +160,7 @@ public final class Bundle implements AutoCloseable {
         hand(export, api, true);
     }
 
-    private Restored hand(JobExport export, Api api, boolean temporary) throws IOException {
+    private Reply.Imported hand(JobExport export, Api api, boolean temporary) throws IOException {
         if (export.map() != null) {
             api.call(new Request.ImportNode(export.map()));
         }
@@ -171,20 +171,19 @@ public final class Bundle implements AutoCloseable {
             imported = api.call(new Request.Import(Json.bytes(export.withoutMap()), temporary));
         } catch (BadInputException conflict) {
             // A restore that conflicts still adds the obligations, whose gates and audits need their evidence.
-            uploadNodes(api);
+            uploadEvidence(export, api);
             throw conflict;
         }
-        return new Restored(imported, uploadNodes(api));
+        uploadEvidence(export, api);
+        return imported;
     }
 
-    /** Returns how many are damaged. */
-    private int uploadNodes(Api api) throws IOException {
-        return Collections.frequency(
-                Parallel.map(
-                        folder().nodeNames(),
-                        PARALLEL_UPLOADS,
-                        name -> upload(name, api).isPresent()),
-                false);
+    private void uploadEvidence(JobExport export, Api api) throws IOException {
+        var _ = Parallel.map(
+                EvidenceFolder.namedByContentIn(folder().nodes()),
+                PARALLEL_UPLOADS,
+                node -> upload(node.getFileName().toString(), api).isPresent());
+        new BundledKeys(folder(), export).upload(api);
     }
 
     private Optional<byte[]> upload(String name, Api api) throws IOException {

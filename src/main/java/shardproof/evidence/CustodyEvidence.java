@@ -58,7 +58,7 @@ final class CustodyEvidence {
         var _ = ActVolume.read(custody.actVolumes(), target::copyIfKept);
     }
 
-    /** Names the shards of which the folder lacks a part of a manifest, and says if it lacks acts. */
+    /** Names the shards of which the folder lacks a part of a manifest, and says if it lacks acts or keys. */
     void warnOfLosses(EvidenceFolder folder, Consumer<String> warnings) throws IOException {
         SortedSet<Integer> lacking = new TreeSet<>();
         for (Obligation owed : custody.obligations()) {
@@ -75,6 +75,7 @@ final class CustodyEvidence {
             warnings.accept("The bundle lacks the signed records of some early erasures, which still count."
                     + " Keep any other bundle that has them.");
         }
+        new BundledKeys(folder, export).warnOfLosses(warnings);
     }
 
     private static void copyWithPages(String node, EvidenceExport target) throws IOException {

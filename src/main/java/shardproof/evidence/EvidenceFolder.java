@@ -3,6 +3,9 @@ package shardproof.evidence;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +21,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -40,6 +45,7 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
 
     private static final int KEPT_NAME_DIGITS = 12;
     private static final Pattern RECORD = Pattern.compile("(act|audit)-[0-9a-f]+\\.json");
+    private static final Pattern NAMED_BY_CONTENT = Pattern.compile("([0-9a-f]{64}-)?[0-9a-f]{64}");
     private static final Pattern PEM = Pattern.compile("-----BEGIN [^-]+-----[^-]+-----END [^-]+-----");
 
     /** To be called before anything costly or final is asked for, so that a wrong path is noticed first. */
@@ -113,20 +119,63 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
         return Files.readAllBytes(nodes().resolve(sha256));
     }
 
-    /** The names of all nodes, sound or not. A file manager's own files are none. */
-    public List<String> nodeNames() throws IOException {
-        try (Stream<Path> files = Files.exists(nodes()) ? Files.list(nodes()) : Stream.empty()) {
-            return files.map(file -> file.getFileName().toString())
-                    .filter(Sha256::isHex)
-                    .sorted()
-                    .toList();
+    /** Where a bundle has its {@link BundledKeys}. */
+    Path keys() {
+        return folder.resolve("keys");
+    }
+
+    /** The files that do not have the content which their names state, or the checksum which a ZIP file keeps for them. */
+    public SortedSet<Path> damagedFiles() throws IOException {
+        SortedSet<Path> damaged = new TreeSet<>();
+        try (Stream<Path> files = isZipped() ? Files.list(folder) : Stream.empty()) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                if (!hasItsCrc(file)) {
+                    damaged.add(file);
+                }
+            }
+        }
+        for (Path file : Iterables.concat(namedByContentIn(nodes()), namedByContentIn(keys()))) {
+            if (findNamedByContent(file).isEmpty()) {
+                damaged.add(file);
+            }
+        }
+        return damaged;
+    }
+
+    /** Whether this is the root of a ZIP file. */
+    public boolean isZipped() {
+        return !folder.getFileSystem().equals(FileSystems.getDefault());
+    }
+
+    private static boolean hasItsCrc(Path entry) throws IOException {
+        try {
+            return Files.getAttribute(entry, "zip:crc")
+                    .equals(MoreFiles.asByteSource(entry).hash(Hashing.crc32()).padToLong());
+        } catch (ZipException | EOFException e) {
+            return false;
         }
     }
 
     /** Empty if the node is absent or damaged. */
     public Optional<byte[]> find(String sha256) throws IOException {
+        return findNamedByContent(nodes().resolve(sha256));
+    }
+
+    /** The files whose names end in the SHA-256 of their content. A file manager's own files are passed over. */
+    static List<Path> namedByContentIn(Path parent) throws IOException {
+        try (Stream<Path> files = Files.exists(parent) ? Files.list(parent) : Stream.empty()) {
+            return files.filter(file -> NAMED_BY_CONTENT
+                            .matcher(file.getFileName().toString())
+                            .matches())
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    static Optional<byte[]> findNamedByContent(Path file) throws IOException {
         try {
-            return Optional.of(read(sha256)).filter(node -> Sha256.hex(node).equals(sha256));
+            return Optional.of(Files.readAllBytes(file))
+                    .filter(content -> file.toString().endsWith(Sha256.hex(content)));
         } catch (NoSuchFileException | ZipException | EOFException e) {
             return Optional.empty();
         }

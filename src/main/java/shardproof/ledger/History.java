@@ -10,8 +10,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Event;
-import shardproof.certificate.BadEvidenceException;
-import shardproof.certificate.Receipt;
 import shardproof.manifest.Manifest;
 import shardproof.rules.Decision;
 import shardproof.rules.Release;
@@ -75,21 +73,8 @@ final class History {
 
     /** Adds a release as its receipt tells of it. */
     void addRestored(int shard, Release release, Command.Stamp restore) {
-        String manifest = Manifest.PREFIX + release.basis().manifest();
-        String cause = "restored from a bundle by " + restore.by() + " at " + restore.at();
-        try {
-            Receipt receipt = Receipt.parse(release.receipt());
-            add(new Event(
-                    receipt.releasedAt(),
-                    shard,
-                    receipt.generation(),
-                    Ledger.RELEASED,
-                    receipt.releasedBy(),
-                    manifest,
-                    cause));
-        } catch (BadEvidenceException e) {
-            add(new Event(restore.at(), shard, 0, Ledger.RELEASED, restore.by(), manifest, cause));
-        }
+        add(Events.ofRelease(
+                shard, release, "restored from a bundle by " + restore.by() + " at " + restore.at(), restore));
     }
 
     /** Adds an audit, of which only the last few stay. */

@@ -83,7 +83,7 @@ final class LedgerState {
         upgrade(entry.version());
         Outcome outcome = custody == null
                 ? execute(entry.command(), entry.version())
-                : custody.fencing(() -> execute(entry.command(), entry.version()));
+                : custody.fencing(entry.version(), () -> execute(entry.command(), entry.version()));
         deliveries.remember(entry.request(), outcome);
         return outcome;
     }

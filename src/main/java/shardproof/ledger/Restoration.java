@@ -60,6 +60,14 @@ record Restoration(Job job, SortedMap<Integer, List<Release>> releases) {
         return new Restoration(job, releases);
     }
 
+    /** With the bundle's job, which knows where the archive has moved, unless a release here rules that job out. */
+    Restoration withJobOf(Command.Restore command, JobState kept) {
+        Job given = command.context().job();
+        boolean fits = given.shards().containsAll(kept.lastReleases().keySet())
+                && EditRule.restoreRefusal(given, kept.lastReleases().values(), List.of()) == null;
+        return fits ? new Restoration(given, releases) : this;
+    }
+
     /** The bundle's releases that the kept job lacks. */
     static List<Release> lacking(JobState kept, Command.Restore command) {
         return command.releases().entrySet().stream()
@@ -97,7 +105,9 @@ record Restoration(Job job, SortedMap<Integer, List<Release>> releases) {
             Command.Restore command, List<ShardState> shards, int version) {
         SortedMap<Integer, List<Release>> merged = new TreeMap<>();
         command.releases().forEach((shard, given) -> {
-            List<Release> own = releasesOf(shards, shard);
+            List<Release> own = version >= Entry.UNMIXED
+                    ? ReleaseOrder.withLatestReceipts(releasesOf(shards, shard), given)
+                    : releasesOf(shards, shard);
             List<Release> all = version >= Entry.FENCED
                     ? ReleaseOrder.merge(own, withTerms(given, shard, command))
                     : EditRule.merge(own, given);

@@ -32,6 +32,7 @@ record Restores(Jobs jobs) {
         }
         Custody owed = version >= Entry.OBLIGED ? owedBy(command, kept) : Custody.NONE;
         boolean news = false;
+        boolean moved = kept != null && owed.hasMovedSince(kept.owed());
         List<Integer> forked = List.of();
         if (version >= Entry.OBLIGED && kept != null && !command.temporary()) {
             Custody before = kept.owed();
@@ -44,7 +45,8 @@ record Restores(Jobs jobs) {
             command = withoutRetired(command, kept.owed());
         }
         if (kept != null && !kept.shards.lastReleases().isEmpty()) {
-            kept.restore(join(kept, command, news, version), command.stamp(), version);
+            Restoration joined = join(kept, command, news, version);
+            kept.restore(moved ? joined.withJobOf(command, kept.state()) : joined, command.stamp(), version);
         } else {
             replace(kept, command, owed, version);
         }

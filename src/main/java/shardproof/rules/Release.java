@@ -71,8 +71,17 @@ public record Release(
 
     /** The epoch, if an earlier version imported a receipt that cannot be read. */
     public Instant releasedAt() {
+        return timeOf(originalReceipt());
+    }
+
+    /** The same for its present receipt. */
+    public Instant licensedAt() {
+        return timeOf(receipt);
+    }
+
+    private static Instant timeOf(String receipt) {
         try {
-            return Instant.parse(Receipt.parse(originalReceipt()).releasedAt());
+            return Instant.parse(Receipt.parse(receipt).releasedAt());
         } catch (BadEvidenceException | DateTimeParseException e) {
             return Instant.EPOCH;
         }

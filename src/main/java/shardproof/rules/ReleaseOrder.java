@@ -56,17 +56,31 @@ public final class ReleaseOrder {
             return kept;
         }
         boolean knowsMore = !kept.isSigned() || (kept.firstReceipt() == null && twin.firstReceipt() != null);
-        return knowsMore
-                ? new Release(
-                        kept.basis(),
-                        kept.certificate(),
-                        twin.receipt(),
-                        kept.terms(),
-                        twin.origin(),
-                        twin.firstReceipt(),
-                        kept.borneOut(),
-                        kept.certifiedSince())
-                : kept;
+        return knowsMore ? withReceiptOf(twin, kept) : kept;
+    }
+
+    /** The kept releases, each with the bundle's receipt if that came later. A receipt can be replaced more than once. */
+    public static List<Release> withLatestReceipts(List<Release> kept, List<Release> restored) {
+        return kept.stream()
+                .map(own -> {
+                    Release twin = twin(own, restored);
+                    return twin != null && twin.isSigned() && twin.licensedAt().isAfter(own.licensedAt())
+                            ? withReceiptOf(twin, own)
+                            : own;
+                })
+                .toList();
+    }
+
+    private static Release withReceiptOf(Release twin, Release kept) {
+        return new Release(
+                kept.basis(),
+                kept.certificate(),
+                twin.receipt(),
+                kept.terms(),
+                twin.origin(),
+                twin.firstReceipt(),
+                kept.borneOut(),
+                kept.certifiedSince());
     }
 
     /** A newer bundle may know of rows that were certified after the release. */

@@ -4,6 +4,8 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import shardproof.scan.RowScanner;
 import shardproof.task.ProofTask;
+import shardproof.workstore.LostObjectException;
+import shardproof.workstore.RestoredKeys;
 
 /** Goes through the rows that a pick by keys admits, in as many passes as its keys need to fit into memory. */
 final class KeyShares {
@@ -18,7 +20,21 @@ final class KeyShares {
             throws IOException {
         int shares = keys == null ? 1 : keys.of().shares(context.budgetBytes);
         for (int share = 0; share < shares; share++) {
-            pass.read(keys == null ? (_, _) -> true : keys.of().filter(stores.scratch(), share, shares, keys.others()));
+            pass.read(keys == null ? (_, _) -> true : filter(keys, context, stores, share, shares));
+        }
+    }
+
+    private static RowScanner.RowFilter filter(
+            ProofTask.Keys keys, TaskContext context, TaskStores stores, int share, int shares) throws IOException {
+        try {
+            return keys.of().filter(stores.scratch(), share, shares, keys.others());
+        } catch (LostObjectException own) {
+            try {
+                return keys.of().filter(context.scratchOf(RestoredKeys.FOLDER), share, shares, keys.others());
+            } catch (LostObjectException _) {
+                // The leader may be able to make the job's own run again.
+                throw own;
+            }
         }
     }
 }

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -107,6 +108,22 @@ public final class Scratch {
         writer.write(folderOf(ref) + ref.sha256(), object, Store.Durability.CACHED);
         writtenBytes.add(object.byteSize());
         return ref;
+    }
+
+    /** Stores what {@link #findObject} gave. Nothing may be left to make it from, so it is synced. */
+    void putObject(Ref ref, byte[] object) throws IOException {
+        writer.write(folderOf(ref) + ref.sha256(), MemorySegment.ofArray(object), Store.Durability.SYNCED);
+    }
+
+    /** An object as it is stored. Empty if it is absent, or any block is damaged. */
+    Optional<byte[]> findObject(Ref ref) throws IOException {
+        try {
+            Index object = load(ref);
+            var _ = object.blocks(0, object.ids.length);
+            return Optional.of(object.start);
+        } catch (LostObjectException e) {
+            return Optional.empty();
+        }
     }
 
     /** Stores an object that is only ever read whole. */

@@ -24,10 +24,11 @@ import tools.jackson.databind.JsonNode;
  * A state and a bundle as the launcher of each format really wrote them, with their archive, which has moved since. Shards 0
  * and 1 are released, and shard 2 has a withdrawn and an open certificate. From format 7 on, workspace 3 has been erased, and
  * an open erasure has taken workspace 4, but not yet 5. From format 8 on, workspace 1 has been topped up, and the loss of
- * workspace 7 has been accepted.
+ * workspace 7 has been accepted. From format 9 on, an erasure of workspace 6 has been withdrawn, the first acts have
+ * been shelved, and there is an earlier bundle from just after the first erasure.
  */
 @ParameterizedClass
-@ValueSource(ints = {6, 7, 8})
+@ValueSource(ints = {6, 7, 8, 9})
 class KeptStatesTest {
     @Parameter
     private int format;
@@ -82,6 +83,54 @@ class KeptStatesTest {
                 .containsExactly("VERIFIED", "MISMATCH", "VERIFIED");
         Files.move(root.resolve("taken/workspace=4"), root.resolve("archive/workspace=4"));
         audit(state()).expect(0);
+    }
+
+    @Test
+    void bothBundlesJoinTheStateWithoutAForkOrASecondEventForAnyAct() throws IOException {
+        assumeTrue(format >= 9);
+
+        restore("earlier.zip", "bundle.zip");
+
+        assertHistoryHasEveryErasure();
+        auditsWith(state());
+    }
+
+    @Test
+    void soDoTheyAnEmptyState() throws IOException {
+        assumeTrue(format >= 9);
+        Files.move(root.resolve("state"), root.resolve("lost"));
+        // A bundle has no selector, so the open erasure must not be half done.
+        Files.delete(Site.dataFiles(root.resolve("archive/workspace=5")).getFirst());
+
+        restore("earlier.zip", "bundle.zip", "earlier.zip");
+
+        assertHistoryHasEveryErasure();
+        auditsWith(state());
+    }
+
+    private void restore(String... bundles) {
+        for (String bundle : bundles) {
+            Result.run(
+                            "restore",
+                            "--bundle",
+                            root.resolve(bundle),
+                            "--passphrase-file",
+                            root.resolve("passphrase"),
+                            "--state",
+                            root.resolve("state"))
+                    .expect(0);
+        }
+    }
+
+    private void assertHistoryHasEveryErasure() {
+        JsonNode history = Result.run("history", root.resolve("job.yaml"), "--json", "--state", root.resolve("state"))
+                .expect(0)
+                .json();
+        assertThat(history.findValuesAsString("what"))
+                .filteredOn("ERASED"::equals)
+                .hasSize(36);
+        assertThat(history.findValuesAsString("cause"))
+                .containsOnlyOnce("a trial", "the first to leave", "the wrong tenant", "lost for good");
     }
 
     private void auditsWith(Object... where) throws IOException {

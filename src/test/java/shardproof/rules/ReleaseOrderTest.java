@@ -93,6 +93,18 @@ class ReleaseOrderTest {
     }
 
     @Test
+    void theLatestOfThreeReceiptsStaysInEitherOrder() throws BadEvidenceException {
+        Release first = release("here", 1, FEW, false).withOrigin(new Release.Origin("key", "certificate", "receipt"));
+        Release second = first.withReceipt(release("here", 2, FEW, false).receipt());
+        Release third = second.withReceipt(release("here", 3, FEW, false).receipt());
+
+        assertThat(ReleaseOrder.withLatestReceipts(List.of(second), List.of(third)))
+                .containsExactly(third);
+        assertThat(ReleaseOrder.withLatestReceipts(List.of(third), List.of(second)))
+                .containsExactly(third);
+    }
+
+    @Test
     void onlyACheckThatIsNotOlderThanARestoredReleaseShowsALaterWave() throws BadEvidenceException {
         Release restored = release("here", 2, FEW, false);
 

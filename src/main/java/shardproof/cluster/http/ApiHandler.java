@@ -57,7 +57,13 @@ final class ApiHandler {
 
     /** Those that wait for the work store on the leader itself. A mount, unlike S3, may never give up. */
     private static final Set<Class<?>> STORE_REQUESTS = Set.of(
-            Request.ManifestNode.class, Request.Export.class, Request.ImportNode.class, Request.OffenderBlock.class);
+            Request.ManifestNode.class,
+            Request.Export.class,
+            Request.ImportNode.class,
+            Request.ExportKeys.class,
+            Request.ImportKeys.class,
+            Request.History.class,
+            Request.OffenderBlock.class);
 
     private static final Duration STORE_WAIT = Duration.ofMinutes(3);
     private static final Duration HANG_UP_POLL = Duration.ofMillis(20);

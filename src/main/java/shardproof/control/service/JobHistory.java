@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -21,6 +22,7 @@ import shardproof.api.Request;
 import shardproof.api.UnavailableException;
 import shardproof.certificate.ActRecord;
 import shardproof.certificate.ActVolume;
+import shardproof.ledger.Command;
 import shardproof.ledger.Events;
 import shardproof.ledger.Ledger;
 import shardproof.rules.custody.Act;
@@ -33,6 +35,7 @@ import shardproof.workstore.EvidenceStore;
  */
 public record JobHistory(Ledger ledger, EvidenceStore evidence) {
     private static final int MAX_EVENTS = 5_000;
+    private static final Command.Stamp UNKNOWN = new Command.Stamp("unknown", Instant.EPOCH.toString());
 
     /** A page ends before one of the ledger's own events, since only those have numbers. */
     public Reply.Events page(Request.History request) {
@@ -43,6 +46,7 @@ public record JobHistory(Ledger ledger, EvidenceStore evidence) {
         // Volumes hold only erasures, which belong to no one shard.
         List<Event> acts = new ArrayList<>(request.shard() == null ? shelved(custody) : List.of());
         custody.acts().stream().flatMap(act -> eventsOf(act, custody)).forEach(acts::add);
+        shelvedReleases(custody).forEach(acts::add);
         Deque<Event> untold = new ArrayDeque<>();
         for (Event act :
                 acts.stream().sorted(Comparator.comparing(Event::at)).toList().reversed()) {
@@ -86,10 +90,22 @@ public record JobHistory(Ledger ledger, EvidenceStore evidence) {
             throw new UnavailableException(String.valueOf(e.getMessage()));
         }
         lost.forEach(id -> events.add(Events.ofErasure(
-                Instant.EPOCH.toString(),
-                "unknown",
+                UNKNOWN.at(),
+                UNKNOWN.by(),
                 "the work store has lost the record of the act " + id + ". Restore a bundle that has it")));
         return events;
+    }
+
+    /** A restore adds no event for a release that was retired, or that conflicts with the shard's own. */
+    private static Stream<Event> shelvedReleases(Custody custody) {
+        Map<String, Integer> shards = new HashMap<>();
+        custody.obligations().forEach(owed -> shards.put(String.valueOf(owed.certificate()), owed.shard()));
+        return custody.shelvedReleases().stream()
+                .map(release -> Events.ofRelease(
+                        shards.getOrDefault(release.certificate(), Event.WHOLE_JOB),
+                        release,
+                        "restored from a bundle",
+                        UNKNOWN));
     }
 
     /** An act has an event for each obligation that it has ended or let pass, or else one for the whole job. */
@@ -106,6 +122,11 @@ public record JobHistory(Ledger ledger, EvidenceStore evidence) {
     }
 
     private static List<?> keyOf(Event event) {
-        return List.of(event.at(), event.shard(), event.what(), event.by(), String.valueOf(event.cause()));
+        return List.of(
+                event.at(),
+                event.shard(),
+                event.what(),
+                event.by(),
+                String.valueOf(event.what().equals(Ledger.RELEASED) ? event.manifest() : event.cause()));
     }
 }

@@ -61,6 +61,7 @@ public final class Custody {
      * @param shelvedActs the ids of those acts. Formats before 10 kept none.
      * @param watched only in a bundle, and in the temporary jobs that audit it
      * @param outdated the ids of the records that acts have outdated, as {@link OutdatingRule} says
+     * @param moves how often obligations have got other homes since format 10
      */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public record Stored(
@@ -73,7 +74,8 @@ public final class Custody {
             List<String> actVolumes,
             Set<String> shelvedActs,
             List<VanishedSourceRule.Watched> watched,
-            Set<String> outdated) {
+            Set<String> outdated,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long moves) {
         public Stored {
             outdated = ImmutableSortedSet.copyOf(Objects.requireNonNullElse(outdated, Set.<String>of()));
             obligations = List.copyOf(Objects.requireNonNullElse(obligations, List.of()));
@@ -99,7 +101,8 @@ public final class Custody {
                     List.of(),
                     Set.of(),
                     List.of(),
-                    Set.of());
+                    Set.of(),
+                    0);
         }
 
         Stored with(List<Obligation> otherObligations, List<Heir> otherHeirs) {
@@ -113,7 +116,8 @@ public final class Custody {
                     actVolumes,
                     shelvedActs,
                     watched,
-                    outdated);
+                    outdated,
+                    moves);
         }
 
         Stored withErasures(List<Erasure> others) {
@@ -127,7 +131,8 @@ public final class Custody {
                     actVolumes,
                     shelvedActs,
                     watched,
-                    outdated);
+                    outdated,
+                    moves);
         }
 
         Stored withTallies(List<Counted> others) {
@@ -141,7 +146,8 @@ public final class Custody {
                     actVolumes,
                     shelvedActs,
                     watched,
-                    outdated);
+                    outdated,
+                    moves);
         }
 
         Stored withActs(List<Act> others, List<String> volumes) {
@@ -155,7 +161,8 @@ public final class Custody {
                     volumes,
                     shelvedActs,
                     watched,
-                    outdated);
+                    outdated,
+                    moves);
         }
 
         Stored withShelvedActs(Set<String> others) {
@@ -169,7 +176,8 @@ public final class Custody {
                     actVolumes,
                     others,
                     watched,
-                    outdated);
+                    outdated,
+                    moves);
         }
 
         Stored withWatched(List<VanishedSourceRule.Watched> others) {
@@ -183,7 +191,23 @@ public final class Custody {
                     actVolumes,
                     shelvedActs,
                     others,
-                    outdated);
+                    outdated,
+                    moves);
+        }
+
+        Stored withMoves(long count) {
+            return new Stored(
+                    obligations,
+                    heirs,
+                    acts,
+                    shelvedReleases,
+                    erasures,
+                    tallies,
+                    actVolumes,
+                    shelvedActs,
+                    watched,
+                    outdated,
+                    count);
         }
 
         Stored withOutdated(Set<String> others) {
@@ -197,7 +221,8 @@ public final class Custody {
                     actVolumes,
                     shelvedActs,
                     watched,
-                    others);
+                    others,
+                    moves);
         }
     }
 
@@ -457,6 +482,22 @@ public final class Custody {
                 });
     }
 
+    /** Counts one more move if any obligation has had another home in {@code earlier}, and no restore has brought that move. */
+    public Custody countingMovesSince(Custody earlier) {
+        boolean moved = stored.moves == earlier.stored.moves
+                && !obligations().equals(earlier.obligations())
+                && obligations().stream()
+                        .anyMatch(each -> !Objects.requireNonNullElse(earlier.find(each.id()), each)
+                                .home()
+                                .isArchiveOf(each.home()));
+        return moved ? new Custody(stored.withMoves(stored.moves + 1)) : this;
+    }
+
+    /** Whether its homes are later than those of another copy of the same job's custody. */
+    public boolean hasMovedSince(Custody other) {
+        return stored.moves > other.stored.moves;
+    }
+
     /** Every record of either. An obligation or erasure that either has ended stays ended, and this one's homes are kept. */
     public Custody union(Custody other) {
         var all = new Custody(new Stored(
@@ -469,7 +510,8 @@ public final class Custody {
                 united(stored.actVolumes, other.actVolumes(), name -> name, (own, _) -> own),
                 Sets.union(stored.shelvedActs, other.stored.shelvedActs),
                 united(stored.watched, other.watched(), each -> String.valueOf(each.shard()), (own, _) -> own),
-                Sets.union(stored.outdated, other.stored.outdated)));
+                Sets.union(stored.outdated, other.stored.outdated),
+                Math.max(stored.moves, other.stored.moves)));
         for (Erasure erasure : all.erasures()) {
             String id = erasure.id();
             if (all.hasWithdrawn(id)) {

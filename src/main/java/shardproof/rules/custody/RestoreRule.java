@@ -1,6 +1,9 @@
 package shardproof.rules.custody;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,7 +35,7 @@ public final class RestoreRule {
 
     public static Joined join(Custody kept, Custody bundled) {
         Custody given = withDistinctIds(withoutGenerations(bundled), kept);
-        Custody own = endingErasuresAs(given, kept);
+        Custody own = endingErasuresAs(given, given.hasMovedSince(kept) ? withHomesOf(given, kept) : kept);
         given = endingErasuresAs(kept, given);
         var ledger = new Side(own, given);
         var bundle = new Side(given, own);
@@ -41,8 +45,8 @@ public final class RestoreRule {
             boolean bundleLeads = bundle.leads(shard);
             if (ledgerLeads && bundleLeads) {
                 forked.add(shard);
-                ledger.dropRemainders(shard);
-                bundle.dropRemainders(shard);
+                ledger.giveUp(shard);
+                bundle.giveUp(shard);
             } else if (ledgerLeads) {
                 bundle.follow(ledger, shard);
             } else if (bundleLeads) {
@@ -61,10 +65,22 @@ public final class RestoreRule {
 
     /** A generation of the bundle's ledger names another verdict here, which a withdrawal must not spare. */
     private static Custody withoutGenerations(Custody given) {
-        return new Custody(given.stored()
-                .withErasures(given.erasures().stream()
-                        .map(each -> each.with(Map.of()).withFinished(each.finished(), each.outdates()))
-                        .toList()));
+        return given.replacingErasures(each -> each.with(Map.of()).withFinished(each.finished(), each.outdates()));
+    }
+
+    private static Custody withHomesOf(Custody later, Custody side) {
+        return withHomes(
+                side,
+                record ->
+                        requireNonNullElse(later.provable(record.id()), record).home());
+    }
+
+    private static Custody withHomes(Custody side, Function<Provable, Home> home) {
+        return new Custody(side.stored()
+                .with(
+                        Lists.transform(
+                                side.obligations(), each -> each.with(home.apply(each), each.tables(), each.state())),
+                        Lists.transform(side.heirs(), heir -> heir.with(home.apply(heir)))));
     }
 
     /** Until format 10, an heir's id came from its generation, which a ledger that has gone back gives to other rows. */
@@ -85,9 +101,23 @@ public final class RestoreRule {
             ended = withdrawsOpenErasure(act, ended) ? ended.after(act) : ended;
         }
         for (Erasure erasure : ended.erasures()) {
-            ended = other.hasClosed(erasure.id()) ? ended.closing(erasure.id()) : ended;
+            ended = other.hasClosed(erasure.id()) ? closingUnseen(ended, erasure.id(), other) : ended;
         }
         return ended;
+    }
+
+    /** The side that closed the erasure has examined only its own records, so the others may still have the erased rows. */
+    private static Custody closingUnseen(Custody side, String erasure, Custody closer) {
+        List<Heir> remainders = side.heirs().stream()
+                .filter(heir -> RemainderRule.restsOn(heir, erasure))
+                .toList();
+        Set<String> unseen = idsOf(remainders.stream()
+                .map(Heir::shard)
+                .distinct()
+                .flatMap(shard -> records(side, shard))
+                .filter(record -> closer.provable(record.id()) == null));
+        return side.outdating(Sets.difference(unseen, idsOf(side.lineage(remainders).stream())))
+                .closing(erasure);
     }
 
     /** One of the two custodies, and what it gives up. */
@@ -102,11 +132,13 @@ public final class RestoreRule {
         private final Set<String> undone;
 
         private final Set<String> dropped = new HashSet<>();
+        private final Set<String> outdated;
         private final Map<String, Home> homes = new HashMap<>();
 
         Side(Custody custody, Custody other) {
             this.custody = custody;
             this.other = other;
+            outdated = new HashSet<>(custody.stored().outdated());
             further =
                     Sets.difference(custody.standingErasures(), other.actIds()).immutableCopy();
             undone = ImmutableSet.copyOf(Sets.filter(other.standingErasures(), custody::hasWithdrawn));
@@ -129,39 +161,40 @@ public final class RestoreRule {
                     leader.further.stream().allMatch(id -> other.erasure(id) != null || !concerns(other, id, shard));
             Set<String> lacking = Sets.difference(remainders(custody, shard), remainders(other, shard));
             drop(heirs(custody, shard).filter(heir -> !onlyOpen || lacking.contains(heir.id())));
-            for (Provable record : custody.lineage(custody.open(shard))) {
+            for (Provable record : records(custody, shard).toList()) {
                 Provable known = other.provable(record.id());
-                if (known != null && record.digest() != null) {
+                if (known != null) {
                     boolean sameArchive = record.home().isArchiveOf(known.home());
                     homes.put(
                             record.id(),
                             sameArchive ? known.home() : record.home().withNode(null));
+                    // The mark may come from the erasure that the leader has withdrawn.
+                    if (!leader.undone.isEmpty()) {
+                        outdated.remove(record.id());
+                    }
+                } else if (!onlyOpen) {
+                    outdated.add(record.id());
                 }
             }
         }
 
-        /** The files of an obligation's last proof may have held only a remainder, so they go with it. */
-        void dropRemainders(int shard) {
+        /** No digest of either side is what both sides' acts leave. The files of a last proof may have held only a remainder. */
+        void giveUp(int shard) {
             drop(heirs(custody, shard).filter(heir -> heir.remainder() != null));
-            custody.lineage(custody.open(shard)).stream()
-                    .filter(record -> record.digest() != null)
-                    .forEach(record -> homes.put(record.id(), record.home().withNode(null)));
+            records(custody, shard).forEach(record -> {
+                homes.put(record.id(), record.home().withNode(null));
+                outdated.add(record.id());
+            });
         }
 
         Custody rest() {
-            return new Custody(custody.stored()
-                    .with(
-                            custody.obligations().stream()
-                                    .map(each -> each.with(homeOf(each), each.tables(), each.state()))
-                                    .toList(),
-                            custody.heirs().stream()
-                                    .filter(heir -> !dropped.contains(heir.id()))
-                                    .map(heir -> heir.with(homeOf(heir)))
-                                    .toList()));
-        }
-
-        private Home homeOf(Provable record) {
-            return homes.getOrDefault(record.id(), record.home());
+            List<Heir> heirs = custody.heirs().stream()
+                    .filter(heir -> !dropped.contains(heir.id()))
+                    .toList();
+            return withHomes(
+                    new Custody(
+                            custody.stored().with(custody.obligations(), heirs).withOutdated(outdated)),
+                    record -> homes.getOrDefault(record.id(), record.home()));
         }
 
         private void drop(Stream<Heir> heirs) {
@@ -183,10 +216,16 @@ public final class RestoreRule {
     }
 
     private static Set<String> remainders(Custody custody, int shard) {
-        return heirs(custody, shard)
-                .filter(heir -> heir.remainder() != null)
-                .map(Heir::id)
-                .collect(Collectors.toSet());
+        return idsOf(heirs(custody, shard).filter(heir -> heir.remainder() != null));
+    }
+
+    /** A shard's open obligations and their heirs, as far as they have digests. */
+    private static Stream<Provable> records(Custody custody, int shard) {
+        return custody.lineage(custody.open(shard)).stream().filter(record -> record.digest() != null);
+    }
+
+    private static Set<String> idsOf(Stream<? extends Provable> records) {
+        return records.map(Provable::id).collect(Collectors.toSet());
     }
 
     private static Stream<Heir> heirs(Custody custody, int shard) {
