@@ -35,7 +35,7 @@ import shardproof.workstore.ReadAhead;
  * the ranges.
  */
 public final class ListingCheck {
-    static final String TEMPORARY = "_temporary/";
+    
     private static final String HOLDS_NUL =
             "its name holds a NUL, which a list of files to delete would show as the names of two others; rename it";
     private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
@@ -50,7 +50,8 @@ public final class ListingCheck {
     /** The files that betray a table, by the table's folder. A log can hold millions, so only the first is kept. */
     private final TreeMap<String, String> tables = new TreeMap<>();
 
-    private final Set<String> unfinished = new HashSet<>();
+    /** The {@link Staging} folders. */
+private final Set<String> unfinished = new HashSet<>();
     private @Nullable String first;
     private String last = "";
 
@@ -74,9 +75,7 @@ public final class ListingCheck {
         String asFolder = path.endsWith(Layout.HADOOP_MARKER)
                 ? path.substring(0, path.length() - Layout.HADOOP_MARKER.length()) + "/"
                 : path;
-        for (int at = asFolder.indexOf("/" + TEMPORARY); at >= 0; at = asFolder.indexOf("/" + TEMPORARY, at + 1)) {
-            unfinished.add(asFolder.substring(0, at + 1));
-        }
+        noteStaging(asFolder);
         if (!file.regular()) {
             refuseShards(layout.shardsOf(file), Refusal.at(Code.NOT_A_REGULAR_FILE, path, Layout.NOT_REGULAR));
         } else if (path.indexOf('\0') >= 0 && layout.classify(file) instanceof FileRole.Data) {
@@ -88,7 +87,22 @@ public final class ListingCheck {
         }
     }
 
-    private void noteTable(String path) {
+    /** Takes a folder that the listing has entered, which may hold no file. */
+public void visitFolder(String folder) {
+if (!folder.startsWith(layout.archiveRoot())) {
+noteStaging(folder);
+}
+}
+
+private void noteStaging(String path) {
+for (int slash = path.indexOf('/'); slash >= 0; slash = path.indexOf('/', slash + 1)) {
+if (Staging.startsAt(path, slash + 1)) {
+unfinished.add(path.substring(0, path.indexOf('/', slash + 1) + 1));
+}
+}
+}
+
+private void noteTable(String path) {
         TableFormat table = TableFormat.of(path);
         if (table != null) {
             tables.putIfAbsent(table.folder(), path);
@@ -185,12 +199,12 @@ public final class ListingCheck {
         }
         tables.values().forEach(path -> refuseTable(path, archive));
         findEmptyTemporaryFolders(topFolder);
-        for (String parent : unfinished) {
+        for (String staging : unfinished) {
             refuseShards(
-                    layout.sourceFolders().overlapping(parent),
+                    layout.sourceFolders().overlapping(parentOf(staging)),
                     Refusal.at(
                             Code.EXPORT_UNFINISHED,
-                            parent + TEMPORARY,
+                            staging,
                             "marks an export that never finished. Let it finish, or export again"));
         }
         for (StoredFile report : reports) {
@@ -209,17 +223,17 @@ public final class ListingCheck {
         boolean ofOneShard = !layout.sourceFolders().holding(topFolder).isEmpty();
         List<String> tableFiles = new ArrayList<>();
         List<StoredFile> reportsAbove = new ArrayList<>();
-        List<String> parents = new ArrayList<>();
+        List<String> staging = new ArrayList<>();
         List<ReadAhead.Fetch<Surroundings, Boolean>> questions = List.of(
                 above -> tableFiles.addAll(above.tableFiles()),
                 above -> reportsAbove.addAll(above.rdsReports()),
-                above -> parents.addAll(above.unfinishedParents(ofOneShard)));
+                above -> staging.addAll(above.stagingFolders(ofOneShard)));
         ReadAhead.forPath(topFolder).forEach(questions, _ -> 0, question -> question.apply(around), (_, _) -> {});
         tableFiles.forEach(this::noteTable);
         for (StoredFile report : reportsAbove) {
             read(report, around.store());
         }
-        unfinished.addAll(parents);
+        unfinished.addAll(staging);
     }
 
     private void refuseTable(String path, boolean archive) {
@@ -232,13 +246,13 @@ public final class ListingCheck {
         }
     }
 
-    /** No listing shows an empty local folder, but Spark leaves one when it dies between two tasks. */
+    /** A sampled or shared listing shows no empty folder, but Spark leaves one when it dies between two tasks. */
     private void findEmptyTemporaryFolders(String topFolder) {
         Set<String> seen = new HashSet<>();
         for (String folder : sourceFolders) {
             for (String at = folder; at.startsWith(topFolder) && seen.add(at); at = parentOf(at)) {
-                if (isLocalFolder(at + TEMPORARY)) {
-                    unfinished.add(at);
+                if (isLocalFolder(at + Staging.TEMPORARY)) {
+unfinished.add(at + Staging.TEMPORARY);
                 }
             }
         }

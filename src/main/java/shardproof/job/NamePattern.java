@@ -92,13 +92,16 @@ record NamePattern(String text, List<String> literals, List<Placeholder> placeho
         return placeholders.isEmpty() && text.indexOf('=') > 0;
     }
 
-    /** Whether a folder has this one's name and another value. Query engines take {@code 01}, {@code 1} and {@code %31} for one. */
+    /** Whether a folder has this one's name and another value. Query engines take {@code 01}, {@code +1} and {@code %31} for one. */
     boolean hasOtherValue(String folder) {
         String own = literals.getFirst();
-        return spellsOutValue()
-                && folder.startsWith(own.substring(0, own.indexOf('=') + 1))
-                && !JobRules.unpadded(NamedFolder.decoded(folder)).equals(JobRules.unpadded(NamedFolder.decoded(own)));
-    }
+        int value = own.indexOf('=') + 1;
+return spellsOutValue() && folder.startsWith(own.substring(0, value)) && !loosely(folder.substring(value)).equals(loosely(own.substring(value)));
+}
+
+private static String loosely(String value) {
+return JobRules.unpadded(GuessedValue.of(NamedFolder.decoded(value)));
+}
 
     boolean hasWildcard() {
         return placeholders.contains(ANY);

@@ -50,7 +50,7 @@ public final class SourceScope {
             String parent = ListingCheck.parentOf(folder);
             String name = folder.substring(parent.length());
             // The files of such a folder tell something of its parent.
-            if (name.equals(ListingCheck.TEMPORARY) || TableFormat.LOG_FOLDERS.contains(name)) {
+            if (Staging.startsAt(name, 0) || TableFormat.LOG_FOLDERS.contains(name)) {
                 return null;
             }
             BitSet owners = folders.overlapping(folder);

@@ -1,5 +1,6 @@
 package shardproof.job;
 
+import java.io.File;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -94,7 +95,7 @@ public final class Surroundings {
         if (source) {
             // RDS exports to S3. A local folder that may be entered but not read, such as a home, is ordinary.
             var _ = Stores.isRemote(topFolder) ? rdsReports() : null;
-            var _ = unfinishedParents(true);
+            var _ = stagingFolders(true);
         }
         return closed.stream().findFirst();
     }
@@ -116,12 +117,12 @@ public final class Surroundings {
     }
 
     /**
-     * The folders above whose {@code _temporary/} belongs to the export of the top folder. Any other may be an unrelated
+     * The {@link Staging} folders above that belong to the export of the top folder. Any other may be an unrelated
      * job's, which must not refuse every job on the machine.
      *
      * @param ofOneShard whether the top folder is a shard's own, so that one job writes it and those beside it
      */
-    List<String> unfinishedParents(boolean ofOneShard) throws IOException {
+    List<String> stagingFolders(boolean ofOneShard) throws IOException {
         List<String> ofOneJob = new ArrayList<>();
         String folder = topFolder;
         for (String ancestor : ancestors) {
@@ -132,16 +133,31 @@ public final class Surroundings {
             ofOneJob.add(ancestor);
             folder = ancestor;
         }
-        return atOnce(ancestors, List.of(ListingCheck.TEMPORARY), (ancestor, name) -> {
+        List<String> names = Stream.concat(Stream.of(Staging.TEMPORARY), Staging.PREFIXES.stream()).toList();
+return atOnce(ancestors, names, (ancestor, name) -> {
+if (!name.equals(Staging.TEMPORARY)) {
+return ofOneJob.contains(ancestor) ? firstFolder(ancestor, name) : Stream.empty();
+}
             String temporary = ancestor + name;
             boolean unfinished = ofOneJob.contains(ancestor)
                     ? !list(temporary, PathRange.ALL, 1).isEmpty() || ListingCheck.isLocalFolder(temporary)
                     : holdsFolder(temporary, topFolder.substring(ancestor.length() - 1));
-            return unfinished ? Stream.of(ancestor) : Stream.empty();
+            return unfinished ? Stream.of(temporary) : Stream.empty();
         });
     }
 
-    /** Each task of Spark or Hadoop repeats the output's folders below its own. A cut list rules nothing out. */
+    /** A local folder that may be entered but not read is ordinary, and shows no names. */
+private Stream<String> firstFolder(String parent, String prefix) throws IOException {
+if (!Stores.isRemote(parent) && !new File(parent).canRead()) {
+return Stream.empty();
+}
+return list(parent, new PathRange(parent + prefix, parent + prefix + "~"), 1).stream()
+.map(file -> file.path().replace(Layout.HADOOP_MARKER, "/"))
+.filter(path -> Staging.startsAt(path, parent.length()))
+.map(path -> path.substring(0, path.indexOf('/', parent.length()) + 1));
+}
+
+/** Each task of Spark or Hadoop repeats the output's folders below its own. A cut list rules nothing out. */
     private boolean holdsFolder(String temporary, String relative) throws IOException {
         List<StoredFile> files = list(temporary, PathRange.ALL, MAX_TEMPORARY_FILES);
         return files.size() == MAX_TEMPORARY_FILES

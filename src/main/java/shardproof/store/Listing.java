@@ -1,5 +1,6 @@
 package shardproof.store;
 
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -17,7 +18,12 @@ public interface Listing {
      */
     void visit(String folder, PathRange range, Predicate<StoredFile> visitor) throws IOException;
 
-    /** The same visit, with each file's storage class. It costs no further request. */
+    /** The same visit, which also tells of each real folder that it enters. An object store has none. */
+default void visitWithFolders(String folder, PathRange range, Predicate<StoredFile> visitor, Consumer<String> folders) throws IOException {
+visit(folder, range, visitor);
+}
+
+/** The same visit, with each file's storage class. It costs no further request. */
     default void visitWithStorage(String folder, PathRange range, BiPredicate<StoredFile, Storage> visitor)
             throws IOException {
         visit(folder, range, file -> visitor.test(file, Storage.STANDARD));

@@ -1,5 +1,6 @@
 package shardproof.store;
 
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.net.URI;
@@ -59,6 +60,11 @@ final class Router implements Store {
             }
 
             @Override
+public void visitWithFolders(String folder, PathRange range, Predicate<StoredFile> visitor, Consumer<String> folders) throws IOException {
+listingOf(folder).visitWithFolders(folder, range, visitor, folders);
+}
+
+@Override
             public void visitWithStorage(String folder, PathRange range, BiPredicate<StoredFile, Storage> visitor)
                     throws IOException {
                 listingOf(folder).visitWithStorage(folder, range, visitor);

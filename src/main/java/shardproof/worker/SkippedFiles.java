@@ -1,5 +1,6 @@
 package shardproof.worker;
 
+import shardproof.job.Job;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -56,9 +57,9 @@ final class SkippedFiles {
 
     /** What reading the file would give, or null if it has to be read. */
     @Nullable
-    ScannedFile asIfRead(StoredFile file, FileRole.Data role, int serial) {
+    ScannedFile asIfRead(StoredFile file, FileRole.Data role, Job job, int serial) {
         Known known = outside.get(file);
-        if (known == null || role.pathFault() != null || role.emptySegment()) {
+        if (known == null || role.pathFault() != null || role.emptySegment() || role.liesInRangeOf(job)) {
             anyRead = true;
             return null;
         }

@@ -1,5 +1,7 @@
 package shardproof.format;
 
+import org.apache.parquet.format.CompressionCodec;
+import java.io.IOException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -210,6 +212,27 @@ class ReadBackTest {
     }
 
     @Test
+void nothingMayFollowAGzipPagesLastMember() throws FileFault, IOException {
+byte[] emptyMember = TestFile.compress(CompressionCodec.GZIP, new byte[0]);
+byte[] namedMember = Bytes.concat(Arrays.copyOf(emptyMember, 10), new byte[] {'n', 0}, Arrays.copyOfRange(emptyMember, 10, emptyMember.length));
+namedMember[3] = 8;
+for (byte[] tail : List.of(emptyMember, namedMember, new byte[1], new byte[8], new byte[30])) {
+expect(Arrays.equals(tail, emptyMember), new TestFile(text("v", "a", "b").compressed(CompressionCodec.GZIP)).editCompressed(page -> Bytes.concat(page, tail)));
+}
+}
+
+@Test
+void aDictionaryThatNoRowUsesMustBeSound() throws FileFault {
+TestColumn nulls = text("v", null, null).encoded(Encoding.RLE_DICTIONARY);
+expect(true, new TestFile(nulls));
+expect(false, new TestFile(nulls).editHeaders(header -> {
+if (header.dictionary_page_header != null) {
+header.dictionary_page_header.num_values ^= 1;
+}
+}));
+}
+
+@Test
     void aStricterRulesFaultOutranksAReadBackFault() throws FileFault {
         TestFile file = new TestFile(ints("a", 1000).decimal(3, 0), text("b", "007"));
         var columns = List.of(Column.parse("a", "decimal"), Column.parse("b", "int"));

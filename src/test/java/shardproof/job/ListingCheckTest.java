@@ -65,6 +65,10 @@ class ListingCheckTest {
             s/{shard} | s/0/a s/2/_temporary_$folder$ | 2 export-unfinished
             s/{shard} | s/0/a s/_temporary/0/3/a | 0-3 export-unfinished
             s/{shard} | s/0/a s/_temporary/ | 0-3 export-unfinished
+            s/{shard} | s/0/a s/.spark-staging-1/_temporary/0/task/0/a | 0-3 export-unfinished
+            s/{shard} | s/0/a s/1/.hive-staging_2027/a s/2/__magic_job-1/a s/3/.notes/a | 1-2 export-unfinished
+            s/day=1/{shard} | s/day=1/0/a s/.spark-staging-1/day=1/1/a | 0-3 export-unfinished
+            s/{shard} | s/0/a .spark-staging-1/0/a | ''
             s/{shard}/t | s/0/t/a s/0/u/_temporary/a s/1/_temporary/a | 1 export-unfinished
             s/day=1/{shard} | s/day=1/0/a s/_temporary/0/a | 0-3 export-unfinished
             s/{shard} | s/0/a _temporary/0/a archive/_temporary/a | ''

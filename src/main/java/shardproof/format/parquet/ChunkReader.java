@@ -1,5 +1,6 @@
 package shardproof.format.parquet;
 
+import shardproof.common.Code;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -180,8 +181,23 @@ final class ChunkReader {
         if (hasEntries() || entriesInPages != requireNonNull(chunk).values) {
             throw countsDisagree();
         }
-        check.finish();
+        if (dictionaryPage != null && !dictionaryLoaded) {
+checkUnused(dictionaryPage);
+}
+check.finish();
     }
+
+/** Query engines also decode a page that no row needs. */
+private void checkUnused(StoredPage unused) throws FileFault {
+if (!context.checksReadBack()) {
+return;
+}
+try {
+var _ = unused.is(PageType.DICTIONARY_PAGE) ? dictionary() : unused.content(context, requireNonNull(chunk).codec(), pageBuffer);
+} catch (FileFault e) { if (e.code() == Code.FILE_OVER_LIMIT) { throw e; }
+context.deferReadBack(requireNonNull(column).name(), "query engines cannot read a page that no row needs: " + e.getMessage());
+}
+}
 
     private int decode(DataPage open, int entries, StoredValues out) throws FileFault {
         int count = flat ? open.readPresentRows(entries, out.presentRows) : open.readLevels(entries, out);
@@ -213,6 +229,9 @@ final class ChunkReader {
             entriesSkipped = 0;
             closePage();
             check.page(next);
+if (next.values == 0) {
+checkUnused(next);
+}
         } else if (nextPageOffset == pages.start) {
             dictionaryPage = next;
         } else {

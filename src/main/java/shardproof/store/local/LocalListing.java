@@ -1,5 +1,6 @@
 package shardproof.store.local;
 
+import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -39,13 +40,18 @@ final class LocalListing implements Listing {
 
     @Override
     public void visit(String folder, PathRange range, Predicate<StoredFile> visitor) throws IOException {
-        PathRange within = range.within(folder);
+        visitWithFolders(folder, range, visitor, _ -> {});
+}
+
+@Override
+public void visitWithFolders(String folder, PathRange range, Predicate<StoredFile> visitor, Consumer<String> folders) throws IOException {
+PathRange within = range.within(folder);
         if (within == null) {
             return;
         }
         boolean hasTurn = Uninterruptibles.tryAcquireUninterruptibly(TURNS, LONGEST_WAIT_FOR_TURN);
         try {
-            walkFrom(folder, within, visitor);
+            walkFrom(folder, new Walk(within, visitor, folders));
         } finally {
             if (hasTurn) {
                 TURNS.release();
@@ -53,7 +59,7 @@ final class LocalListing implements Listing {
         }
     }
 
-    private void walkFrom(String folder, PathRange within, Predicate<StoredFile> visitor) throws IOException {
+    private void walkFrom(String folder, Walk walk) throws IOException {
         LocalPaths.checkAbsolute(folder);
         Folder open;
         try {
@@ -63,15 +69,17 @@ final class LocalListing implements Listing {
         } catch (IOException e) {
             throw LocalPaths.explain(folder, e);
         }
-        new Walk(within, visitor).walkAndClose(open, folder);
+        walk.walkAndClose(open, folder);
     }
 
     /** One visit. Its methods return false once the range or the visitor has ended. */
     private final class Walk {
         private final PathRange range;
         private final Predicate<StoredFile> visitor;
+private final Consumer<String> folders;
 
-        Walk(PathRange range, Predicate<StoredFile> visitor) {
+        Walk(PathRange range, Predicate<StoredFile> visitor, Consumer<String> folders) {
+this.folders = folders;
             this.range = range;
             this.visitor = visitor;
         }
@@ -81,7 +89,8 @@ final class LocalListing implements Listing {
                 if (folder.length() >= LocalPaths.MAX_BYTES) {
                     throw new IOException(folder + ": File name too long");
                 }
-                return walk(open, folder);
+                folders.accept(folder);
+return walk(open, folder);
             }
         }
 

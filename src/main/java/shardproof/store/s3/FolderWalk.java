@@ -164,7 +164,7 @@ final class FolderWalk {
                 XmlElement.ask(client, S3Request.listing(prefix, keys, query, Map.of()), "ListBucketResult"));
     }
 
-    private static Stream<String> entries(Page page) {
+    private static Stream<String> entries(Page page) throws IOException {
         UnaryOperator<String> decode = page.xml.keyDecoder();
         return Stream.concat(page.xml.all("Key"), page.xml.all("CommonPrefixes").flatMap(entry -> entry.all("Prefix")))
                 .map(key -> page.root + decode.apply(key.text()));

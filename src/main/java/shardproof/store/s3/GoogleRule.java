@@ -39,7 +39,11 @@ record GoogleRule(
      * @param configuration all of the bucket's rules
      */
     static Optional<GoogleRule> parse(XmlElement rule, XmlElement configuration) {
-        boolean harmless = rule.text("SetStorageClass").isPresent()
+        rule.requireOnly(Set.of("Action", "Condition", "ID"));
+rule.all("Action").forEach(action -> action.requireOnly(Set.of("Delete", "SetStorageClass", "AbortIncompleteMultipartUpload")));
+// An unknown condition can only narrow the rule, unless it holds others, which it may negate.
+rule.all("Condition").flatMap(XmlElement::children).filter(condition -> !condition.name().startsWith("Matches")).forEach(condition -> condition.requireOnly(Set.of()));
+boolean harmless = rule.text("SetStorageClass").isPresent()
                 || rule.text("AbortIncompleteMultipartUpload").isPresent();
         if (rule.text("Delete").isEmpty() && !harmless) {
             throw new IllegalArgumentException("an unknown action");

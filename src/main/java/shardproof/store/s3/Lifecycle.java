@@ -36,7 +36,8 @@ record Lifecycle(List<LifecycleRule> rules, Set<String> harmless, Map<String, Du
         Set<String> harmful = new HashSet<>();
         Map<String, Duration> noncurrentAges = new HashMap<>();
         try {
-            for (XmlElement rule : root.all("Rule").toList()) {
+            root.requireOnly(Set.of("Rule", "TransitionDefaultMinimumObjectSize", "ExpiryUpdatedAt"));
+for (XmlElement rule : root.all("Rule").toList()) {
                 boolean deletes = rules.addAll(
                         rule.text("Action").isPresent()
                                 ? GoogleRule.parse(rule, root).stream().toList()

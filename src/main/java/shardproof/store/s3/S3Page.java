@@ -1,5 +1,6 @@
 package shardproof.store.s3;
 
+import java.util.function.UnaryOperator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
@@ -62,7 +63,7 @@ record S3Page(
                 || PLAIN.retainFrom(ESCAPE.matcher(startAfter).replaceAll("")).equals(expected);
     }
 
-    private static S3Page parse(XMLStreamReader xml, String root) throws XMLStreamException {
+    private static S3Page parse(XMLStreamReader xml, String root) throws XMLStreamException, RetryableException {
         Map<String, String> fields = new HashMap<>();
         List<Entry> objects = new ArrayList<>();
         xml.nextTag();
@@ -71,8 +72,11 @@ record S3Page(
             int event = xml.next();
             if (event == XMLStreamConstants.START_ELEMENT) {
                 switch (xml.getLocalName()) {
-                    case "Key",
-                            "ETag",
+                    case "Key" -> {
+requireNoKeyLeft(fields);
+fields.put("Key", xml.getElementText());
+}
+case "ETag",
                             "Size",
                             "LastModified",
                             "StorageClass",
@@ -90,20 +94,27 @@ record S3Page(
                 objects.add(takeEntry(fields));
             }
         }
-        if (fields.containsKey("KeyCount") && Integer.parseInt(take(fields, "KeyCount")) != objects.size()) {
+        requireNoKeyLeft(fields);
+if (fields.containsKey("KeyCount") && Integer.parseInt(take(fields, "KeyCount")) != objects.size()) {
             throw new XMLStreamException("another number of keys than it counts");
         }
         // A store may say only after its keys whether it encoded them.
-        boolean encoded = "url".equals(fields.get("EncodingType"));
+        UnaryOperator<String> decode = XmlElement.keyDecoder(fields.getOrDefault("EncodingType", ""));
         objects.replaceAll(object -> {
-            String path = root + (encoded ? URLDecoder.decode(object.path(), UTF_8) : object.path());
+            String path = root + decode.apply(object.path());
             return new Entry(new StoredFile(path, object.file.size(), object.file.version(), true), object.storage);
         });
         boolean last = take(fields, "IsTruncated").equals("false");
         return new S3Page(objects, fields.get("StartAfter"), last ? null : take(fields, "NextContinuationToken"));
     }
 
-    private static Entry takeEntry(Map<String, String> fields) throws XMLStreamException {
+    private static void requireNoKeyLeft(Map<String, String> fields) throws XMLStreamException {
+if (fields.containsKey("Key")) {
+throw new XMLStreamException("a key in an unknown element");
+}
+}
+
+private static Entry takeEntry(Map<String, String> fields) throws XMLStreamException {
         String version = S3Version.of(take(fields, "ETag"), take(fields, "LastModified"));
         String storageClass =
                 Objects.requireNonNullElse(fields.remove("StorageClass"), Storage.STANDARD.storageClass());

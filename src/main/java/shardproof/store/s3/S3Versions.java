@@ -1,5 +1,6 @@
 package shardproof.store.s3;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
@@ -57,14 +58,9 @@ final class S3Versions {
                     new S3Request("GET", new S3Path(folder.bucket(), ""), query, Map.of(), null),
                     "ListVersionsResult");
             UnaryOperator<String> decode = page.keyDecoder();
-            List<Latest> keys = Stream.concat(page.all("Version"), page.all("DeleteMarker"))
-                    .filter(version -> version.text("IsLatest").orElse("").equals("true"))
-                    .map(version -> new Latest(
-                            folder.root() + decode.apply(version.text("Key").orElse("")),
-                            version.name().equals("DeleteMarker")))
-                    .toList();
+            List<Latest> keys = latestIn(page, folder);
             keys.stream().filter(key -> range.mayHold(key.path())).forEach(visitor);
-            if (!page.text("IsTruncated").orElse("").equals("true")
+            if (!flag(page, "IsTruncated", folder)
                     || (upTo != null && keys.stream().anyMatch(key -> PathRange.precedes(upTo, key.path())))) {
                 return;
             }
@@ -74,4 +70,32 @@ final class S3Versions {
         }
         throw new IOException(folder + ": S3's listing of versions does not advance");
     }
+
+private static List<Latest> latestIn(XmlElement page, S3Path folder) throws IOException {
+UnaryOperator<String> decode = page.keyDecoder();
+List<Latest> keys = new ArrayList<>();
+for (XmlElement entry : page.children().toList()) {
+boolean deleted = entry.name().equals("DeleteMarker");
+String key = entry.text("Key").orElse(null);
+if ((key != null) != (deleted || entry.name().equals("Version"))) {
+throw malformed(folder, entry.name());
+}
+if (key != null && flag(entry, "IsLatest", folder)) {
+keys.add(new Latest(folder.root() + decode.apply(key), deleted));
+}
+}
+return keys;
+}
+
+private static boolean flag(XmlElement parent, String name, S3Path folder) throws IOException {
+return switch (parent.text(name).orElse("")) {
+case "true" -> true;
+case "false" -> false;
+default -> throw malformed(folder, name);
+};
+}
+
+private static IOException malformed(S3Path folder, String element) {
+return new IOException(folder + ": S3's listing of versions is malformed at " + element);
+}
 }

@@ -1,5 +1,9 @@
 package shardproof.store.s3;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import org.w3c.dom.Node;
+import java.util.Objects;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
@@ -48,9 +52,17 @@ record XmlElement(Element element) {
     }
 
     /** Undoes the encoding that a listing declares for its keys. */
-    UnaryOperator<String> keyDecoder() {
-        return text("EncodingType").orElse("").equals("url") ? key -> URLDecoder.decode(key, UTF_8) : key -> key;
-    }
+    UnaryOperator<String> keyDecoder() throws RetryableException {
+return keyDecoder(text("EncodingType").orElse(""));
+}
+
+static UnaryOperator<String> keyDecoder(String encoding) throws RetryableException {
+return switch (encoding) {
+case "" -> key -> key;
+case "url" -> key -> URLDecoder.decode(key, UTF_8);
+default -> throw new RetryableException("S3's listing has an unknown encoding");
+};
+}
 
     String name() {
         return element.getLocalName();
@@ -60,7 +72,21 @@ record XmlElement(Element element) {
         return element.getTextContent();
     }
 
-    /** The elements of this name at any depth. */
+    /** The elements directly below this one. */
+Stream<XmlElement> children() {
+return Stream.iterate(element.getFirstChild(), Objects::nonNull, Node::getNextSibling).filter(Element.class::isInstance).map(node -> new XmlElement((Element) node));
+}
+
+Stream<XmlElement> children(String name) {
+return children().filter(child -> child.name().equals(name));
+}
+
+/** Throws an {@link IllegalArgumentException} if an element directly below this one has another name. */
+void requireOnly(Set<String> known) {
+children().forEach(child -> checkArgument(known.contains(child.name()), "%s in %s", child.name(), name()));
+}
+
+/** The elements of this name at any depth. */
     Stream<XmlElement> all(String name) {
         NodeList found = element.getElementsByTagNameNS("*", name);
         return IntStream.range(0, found.getLength()).mapToObj(index -> new XmlElement((Element) found.item(index)));

@@ -67,6 +67,13 @@ class RetentionTest {
     @CsvSource({
         "'', true",
         "<Filter/>, true",
+"<Filter><Not><Prefix>logs/</Prefix></Not></Filter>, true",
+"<Filter><Not><Tag><Key>keep</Key><Value>yes</Value></Tag></Not></Filter>, true",
+"<Filter><Prefix>logs/</Prefix><Or><Prefix>arc/</Prefix></Or></Filter>, true",
+"<Prefix>logs/</Prefix><Filter><Prefix>arc/</Prefix></Filter>, true",
+"<Prefix>logs/</Prefix><Filter><ObjectSizeGreaterThan>1</ObjectSizeGreaterThan></Filter>, true",
+"<Prefix>logs/</Prefix><Filter><Prefix>logs/</Prefix></Filter>, false",
+"<Prefix>logs/</Prefix><Filter/>, false",
         "<Prefix>arc/</Prefix>, true",
         "<Filter><Prefix>arc/fi</Prefix></Filter>, true",
         "<Filter><Prefix>arc/files</Prefix></Filter>, false",
@@ -142,6 +149,11 @@ class RetentionTest {
     @ValueSource(
             strings = {
                 "<ListBucketResult/>",
+"<LifecycleConfiguration><Policy>delete</Policy></LifecycleConfiguration>",
+"<LifecycleConfiguration><Rule><Status>Enabled</Status><Shred/></Rule></LifecycleConfiguration>",
+"<LifecycleConfiguration><Rule><Status>Enabled</Status><Expiration><CreatedBeforeDate>2030-01-01</CreatedBeforeDate></Expiration></Rule></LifecycleConfiguration>",
+"<LifecycleConfiguration><Rule><Action><SetStorageClass>COLD</SetStorageClass><Shred/></Action></Rule></LifecycleConfiguration>",
+"<LifecycleConfiguration><Rule><Action><Delete/></Action><Condition><Not><IsLive>false</IsLive></Not></Condition></Rule></LifecycleConfiguration>",
                 "<LifecycleConfiguration><Rule>",
                 "<LifecycleConfiguration><Rule><Action><Shred/></Action></Rule></LifecycleConfiguration>",
                 "<LifecycleConfiguration><Rule><Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>"

@@ -1,0 +1,57 @@
+package shardproof.job;
+
+import com.google.common.base.Ascii;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** What a query engine may make of a folder's value when it guesses the column's type from the name. */
+final class GuessedValue {
+    private static final int MAX_LENGTH = 100;
+    private static final Pattern NUMBER = Pattern.compile("[+-]?([0-9]+(_[0-9]+)*\\.?[0-9]*|\\.[0-9]+)(e[+-]?[0-9]{1,3})?");
+    private static final Pattern OTHER_BASE = Pattern.compile("0x[0-9a-f]+|0b[01]+");
+    private static final Pattern TIME = Pattern.compile("([0-9]{4})[-/]([0-9]{1,2})[-/]([0-9]{1,2})"
+            + "(?:[ t]([0-9]{1,2}):([0-9]{1,2})(?::([0-9]{1,2})(?:\\.([0-9]{1,9}))?)? ?(z|[+-][0-9:]{2,5})?)?");
+
+    private GuessedValue() {}
+
+    /** One text for all spellings of a number, a time or a truth value. Any other text stays as it is. */
+    static String of(String text) {
+        String bare = Ascii.toLowerCase(text.strip());
+        if (bare.length() > MAX_LENGTH) {
+            return text;
+        }
+        if (NUMBER.matcher(bare).matches()) {
+            return new BigDecimal(bare.replace("_", "")).stripTrailingZeros().toPlainString();
+        }
+        if (OTHER_BASE.matcher(bare).matches()) {
+            return new BigInteger(bare.substring(2), bare.startsWith("0x") ? 16 : 2).toString();
+        }
+        Matcher time = TIME.matcher(bare);
+        try {
+            return time.matches() ? timeOf(time) : bare.equals("true") || bare.equals("false") ? bare : text;
+        } catch (DateTimeException noSuchTime) {
+            return text;
+        }
+    }
+
+    private static String timeOf(Matcher parts) {
+        int nanos = new BigDecimal("0." + Objects.toString(parts.group(7), "0")).movePointRight(9).intValue();
+        ZoneOffset offset = ZoneOffset.of(Ascii.toUpperCase(Objects.toString(parts.group(8), "Z")));
+        LocalDateTime time = LocalDate.of(number(parts, 1), number(parts, 2), number(parts, 3))
+                .atTime(number(parts, 4), number(parts, 5), number(parts, 6), nanos)
+                .minusSeconds(offset.getTotalSeconds());
+        return time.toLocalTime().equals(LocalTime.MIDNIGHT) ? time.toLocalDate().toString() : time.toString();
+    }
+
+    private static int number(Matcher parts, int group) {
+        return Integer.parseInt(Objects.toString(parts.group(group), "0"));
+    }
+}

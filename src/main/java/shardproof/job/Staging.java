@@ -1,0 +1,22 @@
+package shardproof.job;
+
+import java.util.List;
+
+/** The folders in which a writer keeps its files until it commits them. One that remains marks an unfinished export in its parent. */
+final class Staging {
+    static final String TEMPORARY = "_temporary/";
+
+    /** Spark's dynamic overwrite, Hive, and the committers of EMRFS and S3A add the id of their job to these. */
+    static final List<String> PREFIXES = List.of(".spark-staging", ".hive-staging", ".emrfs_staging", "__magic");
+
+    private Staging() {}
+
+    /** Whether the name that starts at this place of a path is that of such a folder. */
+    static boolean startsAt(String path, int start) {
+        if (!path.startsWith("_", start) && !path.startsWith(".", start)) {
+            return false;
+        }
+        return path.startsWith(TEMPORARY, start)
+                || (path.indexOf('/', start) >= 0 && PREFIXES.stream().anyMatch(prefix -> path.startsWith(prefix, start)));
+    }
+}
