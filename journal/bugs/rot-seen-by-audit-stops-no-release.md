@@ -2,7 +2,7 @@
 
 **Found by** a tester of plain files and stores (a model).
 
-**How it showed.** An archive file rotted under its ETag. An audit ran while the store held back another file, and `check` passed the shard. After a `cancel`, `release` sometimes passed too. 0.6.0 refused both.
+**How it showed.** An archive file rotted under its ETag. An audit ran while the store held back another file, and `check` passed the shard. After a `cancel`, `release` sometimes passed too. The same script passed on 0.6.0.
 
 **Cause.** There were four gaps between a bad read and the doubt in the ledger.
 
@@ -11,7 +11,7 @@
 - A worker sent a finding once. If no leader answered, it relied on the task's report, which a leader drops after a cancel. The leader also answered before its commit.
 - A second read, as in a drill-down, told of a bad file only in its report.
 
-**A wrong guess.** The report said that the two files were in two tasks, and that the rotten one was read dozens of times while `check` passed. A trace showed one task. The reads during `check` were requests about the bucket, and the file's first read came after the cancel.
+**A wrong guess.** The report said that the two files were in two tasks, and that the rotten one was read dozens of times while `check` passed. A trace showed one task. The reads during `check` were requests about the bucket, and the file's first read came after the cancel. Version 0.6.0 sends no such request first, so there the script waited for the real read. No cure had been lost. With small files and only real reads counted, 0.7.0 does fetch the rotten file while `check` passes.
 
 **Why the tests passed.** They used local files, for which nothing is fetched ahead. They held up another task, and never cut a worker off.
 

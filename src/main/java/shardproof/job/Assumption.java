@@ -4,14 +4,17 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.stream.Stream;
 import shardproof.common.BadInputException;
 
-/** What the operator has checked with a store's own tools, because no request can show it. Job files and certificates hold these names. */
+/** What the operator has checked, because no request can show it. Job files and certificates hold these names. */
 public enum Assumption {
     /** The source's store lists every file that it has. */
     COMPLETE_LISTING("complete-listing", false),
     /** The archive's store deletes files only as its lifecycle rules or its answers say. */
     VISIBLE_EXPIRY("visible-expiry", true),
     /** An archive file with a source file's bytes is a copy, and not that file under another name. */
-    SEPARATE_COPY("separate-copy", true);
+    SEPARATE_COPY("separate-copy", true),
+
+/** The archive's readers are told the types of the columns that only folders hold, and do not guess them. */
+TYPED_FOLDERS("typed-folders", true);
 
     private final String text;
     private final boolean ofArchive;
@@ -26,8 +29,8 @@ public enum Assumption {
                 .filter(each -> each.text.equalsIgnoreCase(text))
                 .findFirst()
                 .orElseThrow(() -> new BadInputException(
-                        "unknown assumption '%s': a source takes %s, and the archive takes %s and %s"
-                                .formatted(text, COMPLETE_LISTING, VISIBLE_EXPIRY, SEPARATE_COPY)));
+                        "unknown assumption '%s': a source takes %s, and the archive takes %s, %s and %s"
+                                .formatted(text, COMPLETE_LISTING, VISIBLE_EXPIRY, SEPARATE_COPY, TYPED_FOLDERS)));
     }
 
     /** Throws a {@code BadInputException} unless this side may have the assumption. */

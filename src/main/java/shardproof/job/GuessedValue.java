@@ -1,5 +1,6 @@
 package shardproof.job;
 
+import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME;
 import com.google.common.base.Ascii;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -13,7 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** What a query engine may make of a folder's value when it guesses the column's type from the name. */
-final class GuessedValue {
+public final class GuessedValue {
     private static final int MAX_LENGTH = 100;
     private static final Pattern NUMBER = Pattern.compile("[+-]?([0-9]+(_[0-9]+)*\\.?[0-9]*|\\.[0-9]+)(e[+-]?[0-9]{1,3})?");
     private static final Pattern OTHER_BASE = Pattern.compile("0x[0-9a-f]+|0b[01]+");
@@ -23,7 +24,7 @@ final class GuessedValue {
     private GuessedValue() {}
 
     /** One text for all spellings of a number, a time or a truth value. Any other text stays as it is. */
-    static String of(String text) {
+    public static String of(String text) {
         String bare = Ascii.toLowerCase(text.strip());
         if (bare.length() > MAX_LENGTH) {
             return text;
@@ -48,7 +49,7 @@ final class GuessedValue {
         LocalDateTime time = LocalDate.of(number(parts, 1), number(parts, 2), number(parts, 3))
                 .atTime(number(parts, 4), number(parts, 5), number(parts, 6), nanos)
                 .minusSeconds(offset.getTotalSeconds());
-        return time.toLocalTime().equals(LocalTime.MIDNIGHT) ? time.toLocalDate().toString() : time.toString();
+        return time.toLocalTime().equals(LocalTime.MIDNIGHT) ? time.toLocalDate().toString() : ISO_LOCAL_DATE_TIME.format(time).replace('T', ' ');
     }
 
     private static int number(Matcher parts, int group) {

@@ -1,5 +1,6 @@
 package shardproof.ledger;
 
+import shardproof.job.Assumption;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.ImmutableSortedSet;
 import java.util.Arrays;
@@ -295,7 +296,9 @@ public record JobState(
                 : List.of(job.archivePath(), job.archiveSettings().ofReading(), job.live(), archiveReads);
         List<?> table = Arrays.asList(
                 job.columns(), job.optional(), context.slots(), context.formerMeanings(), job.key(), job.range());
-        return Json.sha256(table, job.shardColumn(), job.shardCount(), readings, owner, side);
+        String reading = Json.sha256(table, job.shardColumn(), job.shardCount(), readings, owner, side);
+// No other assumption changes what a scan finds.
+return archive && job.archiveSettings().assume().contains(Assumption.TYPED_FOLDERS) ? Json.sha256(reading, Assumption.TYPED_FOLDERS) : reading;
     }
 
     static SortedMap<Integer, Release> lastReleases(List<ShardState> shards) {

@@ -1,5 +1,7 @@
 package shardproof.scan;
 
+import shardproof.job.Assumption;
+import shardproof.job.GuessedValue;
 import static shardproof.format.RowReader.BATCH_ROWS;
 
 import com.google.common.primitives.Ints;
@@ -69,7 +71,8 @@ public final class RowScanner implements AutoCloseable {
 
     private final PlacedRows rows;
     private @Nullable ReadOptions given;
-    private boolean ignoresOthers;
+    private @Nullable FileFault misreadFolder;
+private boolean ignoresOthers;
     private boolean anyLeftOut;
     private long outsideRows;
     private long unmappedRows;
@@ -184,6 +187,7 @@ public final class RowScanner implements AutoCloseable {
             Consumer<RowBatch> sink)
             throws FileFault {
         unmapped.clear();
+misreadFolder = null;
         unmappedRows = 0;
         outsideRows = 0;
         if (range != null) {
@@ -233,7 +237,7 @@ public final class RowScanner implements AutoCloseable {
                     reader, options, groups, filter == null ? null : new Choice(role, filter, sink), batches);
             Extent extent = range == null ? null : range.seen.extent();
             return new Result(
-                    read.rows(), outsideRows, Map.copyOf(unmapped), unmappedRows, extent, read.deferredFault());
+                    read.rows(), outsideRows, Map.copyOf(unmapped), unmappedRows, extent, read.deferredFault() != null ? read.deferredFault() : misreadFolder);
         } finally {
             hash.release();
             rows.release();
@@ -375,10 +379,18 @@ public final class RowScanner implements AutoCloseable {
                 ColumnValues values = batch.values(column);
                 if (!values.isConstant() || !values.entries().same(values.indexes()[0], expected, 0)) {
                     markDifferent(batch.column(column), expected);
-                }
-            }
-        }
-    }
+}
+} else if (misreadFolder == null && columns.get(column).type() == ColumnType.STRING) {
+checkGuess(named.getKey(), Values.text(ColumnType.STRING, named.getValue()));
+}
+}
+}
+
+private void checkGuess(String column, String text) {
+if (!GuessedValue.of(text).equals(text) && !job.archiveSettings().assume().contains(Assumption.TYPED_FOLDERS)) {
+misreadFolder = FileFault.of(Code.READ_BACK, "only a folder holds its text, which query engines change if they guess its type, as 007 to 7. If a catalog or a schema gives all readers that type, write `assume: [%s]` under archive", Assumption.TYPED_FOLDERS).inColumn(column);
+}
+}
 
     private void markDifferent(ColumnVector values, ColumnVector expected) {
         for (int row = 0; row < values.size(); row++) {

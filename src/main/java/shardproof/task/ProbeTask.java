@@ -10,9 +10,9 @@ import shardproof.store.Place;
 
 /** Asks a store about its files and folders, and reads no rows. */
 public sealed interface ProbeTask<R extends Result> extends Task<R> {
-    /** Finds archive files that have the SHA-256 of a source file, by the manifests alone. */
+    /** Finds archive files that have the SHA-256 of a source file, by the manifests alone. With {@code servedOnly}, their times must show a gateway too. */
     @JsonTypeName("find-twins")
-    record FindTwins(SortedMap<Integer, List<Page>> pagesByShard, List<String> archiveNodes)
+    record FindTwins(SortedMap<Integer, List<Page>> pagesByShard, List<String> archiveNodes, boolean servedOnly)
             implements ProbeTask<ProbeResult.Twins> {}
 
     /**

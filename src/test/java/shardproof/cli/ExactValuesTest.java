@@ -117,6 +117,9 @@ class ExactValuesTest {
             '2024-01-01 10:00:00+00' | '2024-06-01 10:00:00+05:30' | TIMESTAMPTZ::TEXT
             '12' | '012.0' | DECIMAL(9,0)
             '10:00:00' | '10:00:00.500' | TIME
+            'true' | 'T' | BOOLEAN
+            '2024-01-01' | '2024-01-01 00:00:00' | DATE::TEXT
+            'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11' | 'A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A12' | UUID::TEXT
             """)
     void noDraftPassesWhatAnUnsampledRowLoses(String early, String late, String archived)
             throws IOException, SQLException {

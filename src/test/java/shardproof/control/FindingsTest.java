@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 import static shardproof.control.Site.reason;
@@ -126,4 +127,15 @@ class FindingsTest extends OnSite {
         assertThat(verdicts(site.finish(last))).containsOnly(VERIFIED);
         assertThat(site.takeReads()).filteredOn(archive(5)::equals).hasSize(2);
     }
+
+@Test
+void noAuditPassesAnArchiveThatHasBecomePartOfATable() throws Exception {
+site.verifyAndRelease();
+site.delete("source");
+site.write("_delta_log/00000000000000000000.json", "{}");
+
+assertThat(new Auditor(site).audit(null).shards()).map(ShardStatus::verdict, ShardStatus::code).containsOnly(tuple(REFUSED, Code.TABLE_FORMAT));
+site.delete("_delta_log");
+assertThat(new Auditor(site).audit(null).shards()).map(ShardStatus::verdict).containsOnly(VERIFIED);
+}
 }

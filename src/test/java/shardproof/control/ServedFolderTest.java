@@ -97,12 +97,20 @@ class ServedFolderTest extends OnSite {
 
     @ParameterizedTest
     @MethodSource("gateways")
-    void aCopyPassesOnTheOperatorsWordWhateverItsTimes(Place place, UnaryOperator<Instant> times) throws IOException {
-        setTimes(WRITTEN);
-        sourceAt = place;
-        assumed = "visible-expiry, separate-copy";
+    void aCopyPassesOnTheOperatorsWordUnlessItHasTheFilesOwnTimes(Place place, UnaryOperator<Instant> times) throws IOException {
+setTimes(WRITTEN);
+sourceAt = place;
+assumed = "visible-expiry, separate-copy";
 
-        assertThat(release(BUCKET, timed(times))).containsOnlyNulls();
+assertThat(release(BUCKET, timed(times))).containsOnly(times.apply(WRITTEN).equals(WRITTEN.truncatedTo(MILLIS)) ? Code.SIDES_OVERLAP : null);
+}
+
+@Test
+void aDownloadThatWasGivenItsObjectsTimeIsACopy() throws IOException {
+setTimes(WRITTEN.truncatedTo(MILLIS));
+assumed = "visible-expiry, separate-copy";
+
+assertThat(release(BUCKET, timed(time -> time))).containsOnlyNulls();
     }
 
     @Test
@@ -147,7 +155,7 @@ class ServedFolderTest extends OnSite {
         List<ShardStatus> findings = new ArrayList<>();
         afterwards = () -> findings.addAll(new Auditor(site).audit(null).shards());
 
-        assertThat(release(BUCKET, timed(time -> time))).containsOnly(copy ? null : Code.SIDES_OVERLAP);
+        assertThat(release(BUCKET, timed(time -> time.plusSeconds(copy ? 1 : 0)))).containsOnly(copy ? null : Code.SIDES_OVERLAP);
         assertThat(findings).hasSize(Site.SHARDS).map(ShardStatus::verdict).containsOnly(copy ? VERIFIED : REFUSED);
         assertThat(site.shardState(0).verdict()).isEqualTo(copy ? VERIFIED : REFUSED);
     }
@@ -164,7 +172,7 @@ class ServedFolderTest extends OnSite {
         List<ShardStatus> findings = new ArrayList<>();
         beforehand = () -> findings.addAll(new Auditor(site).audit(List.of(0)).shards());
 
-        release(BUCKET, timed(time -> time));
+        release(BUCKET, timed(time -> time.plusSeconds(copy ? 1 : 0)));
 
         assertThat(findings).map(ShardStatus::code).containsExactly(copy ? null : Code.SIDES_OVERLAP);
     }
@@ -207,7 +215,7 @@ class ServedFolderTest extends OnSite {
         releaseAndTakeTheArchiveAsSource(name, DISK);
         assumed = copy ? "visible-expiry, separate-copy" : assumed;
 
-        assertThat(release(BUCKET, timed(time -> time)))
+        assertThat(release(BUCKET, timed(time -> time.plusSeconds(copy ? 1 : 0))))
                 .allSatisfy(code -> assertThat(code == Code.SIDES_OVERLAP).isNotEqualTo(copy));
         assertThat(verdicts(requireNonNull(verified))).containsOnly(copy ? VERIFIED : REFUSED);
     }
@@ -219,7 +227,7 @@ class ServedFolderTest extends OnSite {
         wipe();
         assumed = copy ? "visible-expiry, separate-copy" : assumed;
 
-        assertThat(release(BUCKET, timed(time -> time)))
+        assertThat(release(BUCKET, timed(time -> time.plusSeconds(copy ? 1 : 0))))
                 .allSatisfy(code -> assertThat(code == Code.SIDES_OVERLAP).isNotEqualTo(copy));
         assertThat(verdicts(requireNonNull(verified))).containsOnly(copy ? VERIFIED : REFUSED);
     }

@@ -222,6 +222,13 @@ expect(Arrays.equals(tail, emptyMember), new TestFile(text("v", "a", "b").compre
 }
 
 @Test
+void aTimeMustLieBeforeMidnight() throws FileFault {
+expect(true, new TestFile(ints("v", 0, 86_399_999).as(ConvertedType.TIME_MILLIS)));
+refused(new TestFile(ints("v", 0, 86_400_000).as(ConvertedType.TIME_MILLIS)), "24:00:00");
+refused(new TestFile(longs("v", 86_400_000_000L).as(ConvertedType.TIME_MICROS).encoded(Encoding.RLE_DICTIONARY)), "24:00:00");
+}
+
+@Test
 void aDictionaryThatNoRowUsesMustBeSound() throws FileFault {
 TestColumn nulls = text("v", null, null).encoded(Encoding.RLE_DICTIONARY);
 expect(true, new TestFile(nulls));

@@ -1,5 +1,6 @@
 package shardproof.control.listing;
 
+import java.util.function.IntPredicate;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Sets;
@@ -106,17 +107,19 @@ public final class ChangeDetector {
 
     /** The listing on which a check rests: the last of several, each of which can void, or the first that stops every shard. */
     public CompletableFuture<ListingSnapshot> listForGate(Scope scope, String caller, boolean permitsDeletion) {
-        return listInTurn(scope, caller, permitsDeletion ? session.places.timesToAsk() : 1);
+        int times = permitsDeletion ? session.places.timesToAsk() : 1;
+long lone = dealer.loneListings();
+return listInTurn(scope, caller, 1, done -> done < times || (permitsDeletion && done == 1 && dealer.loneListings() > lone));
     }
 
-    private CompletableFuture<ListingSnapshot> listInTurn(Scope scope, String caller, int times) {
+    private CompletableFuture<ListingSnapshot> listInTurn(Scope scope, String caller, int count, IntPredicate again) {
         return listAndRecord(List.of(), scope, caller)
-                .thenCompose(listing -> times == 1
+                .thenCompose(listing -> !again.test(count)
                                 || listing.state().standing().isEmpty()
                                 || listing.state().unread() != null
                                 || listing.refusals().containsKey(FileRole.ARCHIVE)
                         ? CompletableFuture.completedFuture(listing)
-                        : listInTurn(scope, caller, times - 1));
+                        : listInTurn(scope, caller, count + 1, again));
     }
 
     /** Completes once the ledger has recorded a fresh listing, in which the chunks of {@code owners} can be scanned. */

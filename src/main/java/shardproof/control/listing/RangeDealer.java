@@ -1,5 +1,6 @@
 package shardproof.control.listing;
 
+import java.util.Collection;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
@@ -40,13 +41,29 @@ final class RangeDealer {
     /** By step of a table's planning, and newest first, the workers that have had it. */
     private final Map<String, List<String>> planners = new HashMap<>();
 
-    RangeDealer(String job, Scheduler scheduler, TaskCache tasks) {
+    private long loneListings;
+
+RangeDealer(String job, Scheduler scheduler, TaskCache tasks) {
         this.job = job;
         this.scheduler = scheduler;
         this.tasks = tasks;
     }
 
-    /** Deals a step of a table's planning in the same way. */
+    /**
+ * How often a range may have been seen by one worker alone, although there is another. A new leader does not know who has
+ * listed before, and a worker that has gone may be back under another id.
+ */
+long loneListings() {
+return loneListings;
+}
+
+private void noteIfLone(String worker, Collection<String> before, Set<String> present) {
+if (before.stream().noneMatch(other -> !other.equals(worker) && present.contains(other)) && scheduler.hasWorkerBesides(job, Set.of(worker))) {
+loneListings++;
+}
+}
+
+/** Deals a step of a table's planning in the same way. */
     <R extends Result> CompletableFuture<R> plan(String step, Task<R> task) {
         List<String> before = planners.getOrDefault(step, List.of());
         int count = before.size();
@@ -55,7 +72,8 @@ final class RangeDealer {
         }
         WorkerChoice choice = WorkerChoice.avoiding(Set.copyOf(before.subList(0, count)));
         return tasks.run(task, choice).thenApply(result -> {
-            planners.put(
+            noteIfLone(choice.finisher(), before, scheduler.workerNames().keySet());
+planners.put(
                     step,
                     Stream.concat(Stream.of(choice.finisher()), before.stream())
                             .limit(REMEMBERED_LISTINGS)
@@ -67,6 +85,7 @@ final class RangeDealer {
     /** The ranges of one listing. */
     final class Deal implements Function<ListFiles, CompletableFuture<Listed>> {
         private final Map<String, RangeMap<String, String>> listers = new HashMap<>();
+private final Set<String> present = scheduler.workerNames().keySet();
 
         @Override
         public CompletableFuture<Listed> apply(ListFiles task) {
@@ -108,7 +127,8 @@ final class RangeDealer {
                     ? task.range()
                     : new PathRange(
                             task.range().after(), listed.rest().getFirst().after());
-            listers.computeIfAbsent(task.folder(), _ -> TreeRangeMap.create()).putCoalescing(paths(covered), worker);
+            noteIfLone(worker, listersOf(covered, earlier.getOrDefault(task.folder(), List.of())), present);
+listers.computeIfAbsent(task.folder(), _ -> TreeRangeMap.create()).putCoalescing(paths(covered), worker);
         }
     }
 

@@ -30,21 +30,25 @@ public record StoreEvidence(StoreRule rule, Map<Integer, String> twins) {
     /** Reads only manifests, and those only if the places leave twins in doubt. */
     public static CompletableFuture<StoreEvidence> gather(Session session, Map<Integer, Decision.Basis> bases) {
         StoreRule rule = new StoreRule(session.job, session.places::of);
-        Map<Integer, List<Page>> pages = Maps.transformValues(
-                Maps.filterKeys(bases, rule::twinsMatter),
+        boolean servedOnly = bases.keySet().stream().anyMatch(rule::timesMatter);
+Map<Integer, List<Page>> pages = Maps.transformValues(Maps.filterKeys(bases, servedOnly ? rule::timesMatter : rule::twinsMatter),
                 basis -> basis.source().pages());
         return findTwins(
                         session,
                         pages,
                         shard ->
-                                List.of(Objects.requireNonNull(bases.get(shard)).archiveNode()))
+                                List.of(Objects.requireNonNull(bases.get(shard)).archiveNode()), servedOnly)
                 .thenApply(twins -> new StoreEvidence(rule, twins));
     }
 
     /** By shard, a file of its archive's nodes that has the bytes of one in its pages. */
     static CompletableFuture<Map<Integer, String>> findTwins(
             Session session, Map<Integer, List<Page>> pagesByShard, Function<Integer, List<String>> nodesOf) {
-        SortedMap<Long, SortedMap<Integer, List<Page>>> groups = new TreeMap<>();
+        return findTwins(session, pagesByShard, nodesOf, false);
+}
+
+private static CompletableFuture<Map<Integer, String>> findTwins(Session session, Map<Integer, List<Page>> pagesByShard, Function<Integer, List<String>> nodesOf, boolean servedOnly) {
+SortedMap<Long, SortedMap<Integer, List<Page>>> groups = new TreeMap<>();
         long files = 0;
         for (var entry : new TreeMap<>(pagesByShard).entrySet()) {
             List<Page> pages = entry.getValue();
@@ -61,7 +65,7 @@ public record StoreEvidence(StoreRule rule, Map<Integer, String> twins) {
                             .flatMap(List::stream)
                             .distinct()
                             .toList();
-                    return session.run(new ProbeTask.FindTwins(group, nodes))
+                    return session.run(new ProbeTask.FindTwins(group, nodes, servedOnly))
                             .thenAccept(found -> twins.putAll(found.paths()));
                 })
                 .thenApply(done -> twins);

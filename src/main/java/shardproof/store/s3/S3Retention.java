@@ -34,7 +34,11 @@ final class S3Retention implements Retention {
             return client.retries(bucket).run(() -> {
                 XmlElement answer = XmlElement.parse(client.send(request, null).body());
                 Lifecycle shown = Lifecycle.parse(answer);
-                return client.vendor(bucket) == Vendor.SEAWEEDFS ? SeaweedFsLifetimes.of(bucket, answer, shown) : shown;
+                // SeaweedFS stamps a lifetime on each file for good, and no request shows which rules a bucket has had.
+if (client.vendor(bucket) == Vendor.SEAWEEDFS) {
+throw new UnknownExpiryException(bucket + ": has or had a lifecycle rule, and SeaweedFS goes on deleting files by rules that were replaced or removed. Copy the archive to a bucket that never had one");
+}
+return shown;
             });
         } catch (NoSuchFileException e) {
             return Lifecycle.NONE;

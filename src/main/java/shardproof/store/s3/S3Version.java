@@ -11,7 +11,7 @@ import java.time.format.DateTimeParseException;
 import shardproof.store.StoredFile;
 
 /** An object's version is its ETag, which pins reads, and its time, which shows that equal bytes were written again. */
-final class S3Version {
+public final class S3Version {
     private static final PercentEscaper PRINTABLE = new PercentEscaper("-.:", false);
     private static final CharMatcher QUOTE = CharMatcher.is('"');
 
@@ -27,7 +27,7 @@ final class S3Version {
     }
 
     /** When the object was written. */
-    static Instant timeOf(StoredFile file) throws IOException {
+    public static Instant timeOf(StoredFile file) throws IOException {
         String time = URLDecoder.decode(file.version().substring(file.version().indexOf('@') + 1), UTF_8);
         try {
             return Instant.parse(time);

@@ -129,7 +129,7 @@ class RetentionTest {
         assertThat(expiry()).as("a date without a rule").isEqualTo("2034-01-01T00:00:00Z");
 
         enable(TAGGED);
-        assertThatThrownBy(this::expiry).hasMessageContaining("s3:GetObjectTagging");
+assertThatThrownBy(this::expiry).hasMessageContaining(name.startsWith("SeaweedFS") ? "has or had a lifecycle rule" : "s3:GetObjectTagging");
         lifecycle = DENIED;
         assertThatThrownBy(this::expiry)
                 .isInstanceOf(UnknownExpiryException.class)
@@ -164,23 +164,17 @@ class RetentionTest {
         assertThatThrownBy(this::expiry).isInstanceOf(IOException.class);
     }
 
-    @ParameterizedTest
-    @CsvSource({"255, 255", "2555, 2555", "2557, 2550", "9000, 8760"})
-    void seaweedFsRoundsALifetimeDown(int days, int kept) throws IOException {
-        vendor = "SeaweedFS 30GB 4.18";
-        enable("<Expiration><Days>" + days + "</Days></Expiration>");
-
-        assertThat(expiry()).isEqualTo(TENTH_DAY.plus(Duration.ofDays(kept - 10L)));
-    }
+    
 
     @ParameterizedTest
     @ValueSource(
             strings = {
                 "",
                 "<Rule><Status>Disabled</Status>" + TEN_DAYS + "</Rule>",
+"<Rule><Status>Enabled</Status><Prefix>logs/</Prefix>" + TEN_DAYS + "</Rule>",
                 "<Rule><Status>Enabled</Status><Expiration><Days>36500</Days></Expiration></Rule>"
             })
-    void aRuleThatWasRemovedOrDisabledOrOverflowsLeavesTheLifetimeUnknownOnSeaweedFs(String rule) throws IOException {
+    void anyRulePastOrPresentLeavesTheLifetimeUnknownOnSeaweedFs(String rule) throws IOException {
         lifecycle = Answer.text(200, "<LifecycleConfiguration>" + rule + "</LifecycleConfiguration>");
         assertThat(expiry()).isIn(null, TENTH_DAY.plus(Duration.ofDays(36_490)));
 

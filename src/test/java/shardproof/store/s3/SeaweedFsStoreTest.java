@@ -91,21 +91,23 @@ class SeaweedFsStoreTest extends S3Contract {
     }
 
     @Test
-    void aRuleThatOnlyAbortsUploadsKeepsTheFiles() throws IOException {
-        StoredFile file = fileUnder(ABORTS_UPLOADS);
+void aBucketThatNeverHadARuleKeepsTheFiles() throws IOException {
+StoredFile file = fileUnder();
 
-        assertThat(store.retention(folder).expires(file)).isNull();
-    }
+assertThat(store.retention(folder).expires(file)).isNull();
+}
 
-    @Test
-    void aRuleForAnotherPrefixKeepsTheFiles() throws IOException {
-        StoredFile file = fileUnder(expires("logs/"));
+@Test
+void aHarmlessRuleHidesNoneThatItHasReplaced() throws IOException {
+for (String harmless : List.of(ABORTS_UPLOADS, expires("logs/"))) {
+StoredFile file = fileUnder(expires(""), harmless);
 
-        assertThat(store.retention(folder).expires(file)).isNull();
-    }
+assertThatThrownBy(() -> store.retention(folder).expires(file)).isInstanceOf(UnknownExpiryException.class);
+}
+}
 
-    @Test
-    void aFileThatKeepsTheLifetimeOfARemovedRuleIsNotTakenToLast() throws IOException, InterruptedException {
+@Test
+void aFileThatKeepsTheLifetimeOfARemovedRuleIsNotTakenToLast() throws IOException, InterruptedException {
         StoredFile file = fileUnder(expires(""));
         try (BucketAdmin admin = new BucketAdmin(server)) {
             admin.call(new S3Request("DELETE", S3Path.parse(folder), Map.of("lifecycle", ""), Map.of(), null));
@@ -115,7 +117,7 @@ class SeaweedFsStoreTest extends S3Contract {
         assertThatThrownBy(() -> store.retention(folder).expires(file)).isInstanceOf(UnknownExpiryException.class);
     }
 
-    /** Why only the operator can say that an archive here will last. */
+    /** Why a bucket with any rule is refused. */
     @Test
     void aHarmlessRuleGivesTheSameAnswersAsOneThatReplacedAHarmfulRule() throws IOException, InterruptedException {
         for (String harmless : List.of(ABORTS_UPLOADS, expires("logs/"))) {
