@@ -13,8 +13,8 @@ public enum Assumption {
     /** An archive file with a source file's bytes is a copy, and not that file under another name. */
     SEPARATE_COPY("separate-copy", true),
 
-/** The archive's readers are told the types of the columns that only folders hold, and do not guess them. */
-TYPED_FOLDERS("typed-folders", true);
+    /** The archive's readers are told the types of the columns that only folders hold, and do not guess them. */
+    TYPED_FOLDERS("typed-folders", true);
 
     private final String text;
     private final boolean ofArchive;

@@ -1,8 +1,9 @@
 package shardproof.job;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Stream;
+
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
@@ -49,15 +50,19 @@ public sealed interface FileRole {
             this(owner, pathShard, pathValues, Map.of(), false, null);
         }
 
-/** The values that an archive file's folders give a column, and that query engines take for the stored ones. */
-public Stream<byte[]> namedValues(String column) {
-return Stream.of(pathValues, folderValues).flatMap(values -> Stream.ofNullable(values.get(column))).filter(value -> value.length > 0);
-}
+        /** The values that an archive file's folders give a column, and that query engines take for the stored ones. */
+        public Stream<byte[]> namedValues(String column) {
+            return Stream.of(pathValues, folderValues)
+                    .flatMap(values -> Stream.ofNullable(values.get(column)))
+                    .filter(value -> value.length > 0);
+        }
 
-/** Whether a folder puts all of an archive file's rows inside the job's range. */
-public boolean liesInRangeOf(Job job) {
-return job.range() != null && namedValues(job.range().column()).anyMatch(value -> requireNonNull(job.rangeBounds()).contains(value, 0));
-}
+        /** Whether a folder puts all of an archive file's rows inside the job's range. */
+        public boolean liesInRangeOf(Job job) {
+            return job.range() != null
+                    && namedValues(job.range().column())
+                            .anyMatch(value -> requireNonNull(job.rangeBounds()).contains(value, 0));
+        }
     }
 
     /** A file that is never read, such as a folder marker or {@code _SUCCESS}. It proves nothing. */

@@ -1,6 +1,7 @@
 package shardproof.job;
 
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME;
+
 import com.google.common.base.Ascii;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -16,7 +17,8 @@ import java.util.regex.Pattern;
 /** What a query engine may make of a folder's value when it guesses the column's type from the name. */
 public final class GuessedValue {
     private static final int MAX_LENGTH = 100;
-    private static final Pattern NUMBER = Pattern.compile("[+-]?([0-9]+(_[0-9]+)*\\.?[0-9]*|\\.[0-9]+)(e[+-]?[0-9]{1,3})?");
+    private static final Pattern NUMBER =
+            Pattern.compile("[+-]?([0-9]+(_[0-9]+)*\\.?[0-9]*|\\.[0-9]+)(e[+-]?[0-9]{1,3})?");
     private static final Pattern OTHER_BASE = Pattern.compile("0x[0-9a-f]+|0b[01]+");
     private static final Pattern TIME = Pattern.compile("([0-9]{4})[-/]([0-9]{1,2})[-/]([0-9]{1,2})"
             + "(?:[ t]([0-9]{1,2}):([0-9]{1,2})(?::([0-9]{1,2})(?:\\.([0-9]{1,9}))?)? ?(z|[+-][0-9:]{2,5})?)?");
@@ -44,12 +46,16 @@ public final class GuessedValue {
     }
 
     private static String timeOf(Matcher parts) {
-        int nanos = new BigDecimal("0." + Objects.toString(parts.group(7), "0")).movePointRight(9).intValue();
+        int nanos = new BigDecimal("0." + Objects.toString(parts.group(7), "0"))
+                .movePointRight(9)
+                .intValue();
         ZoneOffset offset = ZoneOffset.of(Ascii.toUpperCase(Objects.toString(parts.group(8), "Z")));
         LocalDateTime time = LocalDate.of(number(parts, 1), number(parts, 2), number(parts, 3))
                 .atTime(number(parts, 4), number(parts, 5), number(parts, 6), nanos)
                 .minusSeconds(offset.getTotalSeconds());
-        return time.toLocalTime().equals(LocalTime.MIDNIGHT) ? time.toLocalDate().toString() : ISO_LOCAL_DATE_TIME.format(time).replace('T', ' ');
+        return time.toLocalTime().equals(LocalTime.MIDNIGHT)
+                ? time.toLocalDate().toString()
+                : ISO_LOCAL_DATE_TIME.format(time).replace('T', ' ');
     }
 
     private static int number(Matcher parts, int group) {

@@ -35,7 +35,7 @@ import shardproof.workstore.ReadAhead;
  * the ranges.
  */
 public final class ListingCheck {
-    
+
     private static final String HOLDS_NUL =
             "its name holds a NUL, which a list of files to delete would show as the names of two others; rename it";
     private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
@@ -51,7 +51,8 @@ public final class ListingCheck {
     private final TreeMap<String, String> tables = new TreeMap<>();
 
     /** The {@link Staging} folders. */
-private final Set<String> unfinished = new HashSet<>();
+    private final Set<String> unfinished = new HashSet<>();
+
     private @Nullable String first;
     private String last = "";
 
@@ -88,21 +89,21 @@ private final Set<String> unfinished = new HashSet<>();
     }
 
     /** Takes a folder that the listing has entered, which may hold no file. */
-public void visitFolder(String folder) {
-if (!folder.startsWith(layout.archiveRoot())) {
-noteStaging(folder);
-}
-}
+    public void visitFolder(String folder) {
+        if (!folder.startsWith(layout.archiveRoot())) {
+            noteStaging(folder);
+        }
+    }
 
-private void noteStaging(String path) {
-for (int slash = path.indexOf('/'); slash >= 0; slash = path.indexOf('/', slash + 1)) {
-if (Staging.startsAt(path, slash + 1)) {
-unfinished.add(path.substring(0, path.indexOf('/', slash + 1) + 1));
-}
-}
-}
+    private void noteStaging(String path) {
+        for (int slash = path.indexOf('/'); slash >= 0; slash = path.indexOf('/', slash + 1)) {
+            if (Staging.startsAt(path, slash + 1)) {
+                unfinished.add(path.substring(0, path.indexOf('/', slash + 1) + 1));
+            }
+        }
+    }
 
-private void noteTable(String path) {
+    private void noteTable(String path) {
         TableFormat table = TableFormat.of(path);
         if (table != null) {
             tables.putIfAbsent(table.folder(), path);
@@ -252,7 +253,7 @@ private void noteTable(String path) {
         for (String folder : sourceFolders) {
             for (String at = folder; at.startsWith(topFolder) && seen.add(at); at = parentOf(at)) {
                 if (isLocalFolder(at + Staging.TEMPORARY)) {
-unfinished.add(at + Staging.TEMPORARY);
+                    unfinished.add(at + Staging.TEMPORARY);
                 }
             }
         }

@@ -96,12 +96,14 @@ record NamePattern(String text, List<String> literals, List<Placeholder> placeho
     boolean hasOtherValue(String folder) {
         String own = literals.getFirst();
         int value = own.indexOf('=') + 1;
-return spellsOutValue() && folder.startsWith(own.substring(0, value)) && !loosely(folder.substring(value)).equals(loosely(own.substring(value)));
-}
+        return spellsOutValue()
+                && folder.startsWith(own.substring(0, value))
+                && !loosely(folder.substring(value)).equals(loosely(own.substring(value)));
+    }
 
-private static String loosely(String value) {
-return JobRules.unpadded(GuessedValue.of(NamedFolder.decoded(value)));
-}
+    private static String loosely(String value) {
+        return JobRules.unpadded(GuessedValue.of(NamedFolder.decoded(value)));
+    }
 
     boolean hasWildcard() {
         return placeholders.contains(ANY);

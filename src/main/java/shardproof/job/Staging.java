@@ -17,6 +17,7 @@ final class Staging {
             return false;
         }
         return path.startsWith(TEMPORARY, start)
-                || (path.indexOf('/', start) >= 0 && PREFIXES.stream().anyMatch(prefix -> path.startsWith(prefix, start)));
+                || (path.indexOf('/', start) >= 0
+                        && PREFIXES.stream().anyMatch(prefix -> path.startsWith(prefix, start)));
     }
 }

@@ -1,7 +1,7 @@
 package shardproof.job;
 
-import java.io.File;
 import com.google.common.collect.Lists;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
@@ -133,11 +133,12 @@ public final class Surroundings {
             ofOneJob.add(ancestor);
             folder = ancestor;
         }
-        List<String> names = Stream.concat(Stream.of(Staging.TEMPORARY), Staging.PREFIXES.stream()).toList();
-return atOnce(ancestors, names, (ancestor, name) -> {
-if (!name.equals(Staging.TEMPORARY)) {
-return ofOneJob.contains(ancestor) ? firstFolder(ancestor, name) : Stream.empty();
-}
+        List<String> names = Stream.concat(Stream.of(Staging.TEMPORARY), Staging.PREFIXES.stream())
+                .toList();
+        return atOnce(ancestors, names, (ancestor, name) -> {
+            if (!name.equals(Staging.TEMPORARY)) {
+                return ofOneJob.contains(ancestor) ? firstFolder(ancestor, name) : Stream.empty();
+            }
             String temporary = ancestor + name;
             boolean unfinished = ofOneJob.contains(ancestor)
                     ? !list(temporary, PathRange.ALL, 1).isEmpty() || ListingCheck.isLocalFolder(temporary)
@@ -147,17 +148,17 @@ return ofOneJob.contains(ancestor) ? firstFolder(ancestor, name) : Stream.empty(
     }
 
     /** A local folder that may be entered but not read is ordinary, and shows no names. */
-private Stream<String> firstFolder(String parent, String prefix) throws IOException {
-if (!Stores.isRemote(parent) && !new File(parent).canRead()) {
-return Stream.empty();
-}
-return list(parent, new PathRange(parent + prefix, parent + prefix + "~"), 1).stream()
-.map(file -> file.path().replace(Layout.HADOOP_MARKER, "/"))
-.filter(path -> Staging.startsAt(path, parent.length()))
-.map(path -> path.substring(0, path.indexOf('/', parent.length()) + 1));
-}
+    private Stream<String> firstFolder(String parent, String prefix) throws IOException {
+        if (!Stores.isRemote(parent) && !new File(parent).canRead()) {
+            return Stream.empty();
+        }
+        return list(parent, new PathRange(parent + prefix, parent + prefix + "~"), 1).stream()
+                .map(file -> file.path().replace(Layout.HADOOP_MARKER, "/"))
+                .filter(path -> Staging.startsAt(path, parent.length()))
+                .map(path -> path.substring(0, path.indexOf('/', parent.length()) + 1));
+    }
 
-/** Each task of Spark or Hadoop repeats the output's folders below its own. A cut list rules nothing out. */
+    /** Each task of Spark or Hadoop repeats the output's folders below its own. A cut list rules nothing out. */
     private boolean holdsFolder(String temporary, String relative) throws IOException {
         List<StoredFile> files = list(temporary, PathRange.ALL, MAX_TEMPORARY_FILES);
         return files.size() == MAX_TEMPORARY_FILES

@@ -1,6 +1,5 @@
 package shardproof.ledger;
 
-import shardproof.job.Assumption;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.ImmutableSortedSet;
 import java.util.Arrays;
@@ -20,6 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
 import shardproof.common.Refusal;
+import shardproof.job.Assumption;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Locations;
@@ -297,8 +297,10 @@ public record JobState(
         List<?> table = Arrays.asList(
                 job.columns(), job.optional(), context.slots(), context.formerMeanings(), job.key(), job.range());
         String reading = Json.sha256(table, job.shardColumn(), job.shardCount(), readings, owner, side);
-// No other assumption changes what a scan finds.
-return archive && job.archiveSettings().assume().contains(Assumption.TYPED_FOLDERS) ? Json.sha256(reading, Assumption.TYPED_FOLDERS) : reading;
+        // No other assumption changes what a scan finds.
+        return archive && job.archiveSettings().assume().contains(Assumption.TYPED_FOLDERS)
+                ? Json.sha256(reading, Assumption.TYPED_FOLDERS)
+                : reading;
     }
 
     static SortedMap<Integer, Release> lastReleases(List<ShardState> shards) {

@@ -105,12 +105,15 @@ public final class StoreRule {
     }
 
     /** Whether the times of twins could contradict {@code separate-copy}: one side is a folder, which the other may serve. */
-public boolean timesMatter(int shard) {
-Side archive = side(FileRole.ARCHIVE);
-return assumes(FileRole.ARCHIVE, SEPARATE_COPY) && job.sources().get(shard).path() != null && Stores.isRemote(side(shard).folder) != Stores.isRemote(archive.folder) && side(shard).mayAlias(archive);
-}
+    public boolean timesMatter(int shard) {
+        Side archive = side(FileRole.ARCHIVE);
+        return assumes(FileRole.ARCHIVE, SEPARATE_COPY)
+                && job.sources().get(shard).path() != null
+                && Stores.isRemote(side(shard).folder) != Stores.isRemote(archive.folder)
+                && side(shard).mayAlias(archive);
+    }
 
-/** Whether nothing would show a file that the source's store has left out of its listing. */
+    /** Whether nothing would show a file that the source's store has left out of its listing. */
     public boolean lacksCount(int shard) {
         Job.Source source = job.sources().get(shard);
         return source.path() != null
@@ -146,10 +149,19 @@ return assumes(FileRole.ARCHIVE, SEPARATE_COPY) && job.sources().get(shard).path
 
     /** Why the archive may be the source itself; null if it is known not to be. */
     public @Nullable Refusal ofTwin(int shard, @Nullable String twin) {
-        if (twin != null && timesMatter(shard)) {
-return Refusal.at(Code.SIDES_OVERLAP, twin, "has the bytes of a source file and its time to the millisecond, as if a gateway served that file, which contradicts " + SEPARATE_COPY + ". Keep the source, and if this is a copy, write it anew to give it a time of its own");
-}
-return twin == null || !twinsMatter(shard) ? null : twinOf("a source file", twin);
+        return twin == null || !twinsMatter(shard) ? null : twinOf("a source file", twin);
+    }
+
+    /** For a twin that has the time of its source file too. */
+    public @Nullable Refusal ofServedTwin(int shard, @Nullable String twin) {
+        return twin == null || !timesMatter(shard)
+                ? null
+                : Refusal.at(
+                        Code.SIDES_OVERLAP,
+                        twin,
+                        "has the bytes of a source file and its time to the millisecond, as if a gateway served that file, which contradicts "
+                                + SEPARATE_COPY
+                                + ". Keep the source, and if this is a copy, write it anew to give it a time of its own");
     }
 
     /** Refuses an archive file that has the bytes of {@code original}, which is said in words. */

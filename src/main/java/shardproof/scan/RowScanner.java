@@ -1,7 +1,5 @@
 package shardproof.scan;
 
-import shardproof.job.Assumption;
-import shardproof.job.GuessedValue;
 import static shardproof.format.RowReader.BATCH_ROWS;
 
 import com.google.common.primitives.Ints;
@@ -23,7 +21,9 @@ import shardproof.format.RowReader;
 import shardproof.format.parquet.ParquetReader;
 import shardproof.input.RowSource;
 import shardproof.input.folder.FileRows;
+import shardproof.job.Assumption;
 import shardproof.job.FileRole;
+import shardproof.job.GuessedValue;
 import shardproof.job.Job;
 import shardproof.job.RangeBounds;
 import shardproof.job.ShardRule;
@@ -72,7 +72,7 @@ public final class RowScanner implements AutoCloseable {
     private final PlacedRows rows;
     private @Nullable ReadOptions given;
     private @Nullable FileFault misreadFolder;
-private boolean ignoresOthers;
+    private boolean ignoresOthers;
     private boolean anyLeftOut;
     private long outsideRows;
     private long unmappedRows;
@@ -187,7 +187,7 @@ private boolean ignoresOthers;
             Consumer<RowBatch> sink)
             throws FileFault {
         unmapped.clear();
-misreadFolder = null;
+        misreadFolder = null;
         unmappedRows = 0;
         outsideRows = 0;
         if (range != null) {
@@ -237,7 +237,12 @@ misreadFolder = null;
                     reader, options, groups, filter == null ? null : new Choice(role, filter, sink), batches);
             Extent extent = range == null ? null : range.seen.extent();
             return new Result(
-                    read.rows(), outsideRows, Map.copyOf(unmapped), unmappedRows, extent, read.deferredFault() != null ? read.deferredFault() : misreadFolder);
+                    read.rows(),
+                    outsideRows,
+                    Map.copyOf(unmapped),
+                    unmappedRows,
+                    extent,
+                    read.deferredFault() != null ? read.deferredFault() : misreadFolder);
         } finally {
             hash.release();
             rows.release();
@@ -379,18 +384,23 @@ misreadFolder = null;
                 ColumnValues values = batch.values(column);
                 if (!values.isConstant() || !values.entries().same(values.indexes()[0], expected, 0)) {
                     markDifferent(batch.column(column), expected);
-}
-} else if (misreadFolder == null && columns.get(column).type() == ColumnType.STRING) {
-checkGuess(named.getKey(), Values.text(ColumnType.STRING, named.getValue()));
-}
-}
-}
+                }
+            } else if (misreadFolder == null && columns.get(column).type() == ColumnType.STRING) {
+                checkGuess(named.getKey(), Values.text(ColumnType.STRING, named.getValue()));
+            }
+        }
+    }
 
-private void checkGuess(String column, String text) {
-if (!GuessedValue.of(text).equals(text) && !job.archiveSettings().assume().contains(Assumption.TYPED_FOLDERS)) {
-misreadFolder = FileFault.of(Code.READ_BACK, "only a folder holds its text, which query engines change if they guess its type, as 007 to 7. If a catalog or a schema gives all readers that type, write `assume: [%s]` under archive", Assumption.TYPED_FOLDERS).inColumn(column);
-}
-}
+    private void checkGuess(String column, String text) {
+        if (!GuessedValue.of(text).equals(text)
+                && !job.archiveSettings().assume().contains(Assumption.TYPED_FOLDERS)) {
+            misreadFolder = FileFault.of(
+                            Code.READ_BACK,
+                            "only a folder holds its text, which query engines change if they guess its type, as 007 to 7. If a catalog or a schema gives all readers that type, write `assume: [%s]` under archive",
+                            Assumption.TYPED_FOLDERS)
+                    .inColumn(column);
+        }
+    }
 
     private void markDifferent(ColumnVector values, ColumnVector expected) {
         for (int row = 0; row < values.size(); row++) {

@@ -1,9 +1,9 @@
 package shardproof.store;
 
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** One look at a store, which many threads may share. It may remember folders that it has read. */
@@ -19,11 +19,13 @@ public interface Listing {
     void visit(String folder, PathRange range, Predicate<StoredFile> visitor) throws IOException;
 
     /** The same visit, which also tells of each real folder that it enters. An object store has none. */
-default void visitWithFolders(String folder, PathRange range, Predicate<StoredFile> visitor, Consumer<String> folders) throws IOException {
-visit(folder, range, visitor);
-}
+    default void visitWithFolders(
+            String folder, PathRange range, Predicate<StoredFile> visitor, Consumer<String> folders)
+            throws IOException {
+        visit(folder, range, visitor);
+    }
 
-/** The same visit, with each file's storage class. It costs no further request. */
+    /** The same visit, with each file's storage class. It costs no further request. */
     default void visitWithStorage(String folder, PathRange range, BiPredicate<StoredFile, Storage> visitor)
             throws IOException {
         visit(folder, range, file -> visitor.test(file, Storage.STANDARD));

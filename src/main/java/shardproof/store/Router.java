@@ -1,6 +1,5 @@
 package shardproof.store;
 
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.net.URI;
@@ -11,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Sends each path to its back end: the local disk, or S3 through the profile that the path's folder has. */
@@ -60,11 +60,13 @@ final class Router implements Store {
             }
 
             @Override
-public void visitWithFolders(String folder, PathRange range, Predicate<StoredFile> visitor, Consumer<String> folders) throws IOException {
-listingOf(folder).visitWithFolders(folder, range, visitor, folders);
-}
+            public void visitWithFolders(
+                    String folder, PathRange range, Predicate<StoredFile> visitor, Consumer<String> folders)
+                    throws IOException {
+                listingOf(folder).visitWithFolders(folder, range, visitor, folders);
+            }
 
-@Override
+            @Override
             public void visitWithStorage(String folder, PathRange range, BiPredicate<StoredFile, Storage> visitor)
                     throws IOException {
                 listingOf(folder).visitWithStorage(folder, range, visitor);

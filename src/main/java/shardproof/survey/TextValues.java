@@ -28,7 +28,7 @@ final class TextValues {
             Pattern.compile("-?(?:0|[1-9][0-9]*)(?:\\.[0-9]*[1-9])?(?:e[+-][0-9]+)?");
 
     /** The reader takes text as one of these only if nothing of it is lost. */
-    private static final Set<ColumnType> LOSSLESS =
+    static final Set<ColumnType> LOSSLESS =
             Set.of(ColumnType.INT, ColumnType.STRING, ColumnType.JSON, ColumnType.BYTES);
 
     private static final Set<String> NOT_FINITE = Set.of("infinity", "-infinity", "Infinity", "-Infinity", "NaN");

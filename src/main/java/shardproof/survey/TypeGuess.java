@@ -59,9 +59,10 @@ record TypeGuess(
             // MySQL's TIME may be negative, or longer than a day.
             entry("time", INTERVAL));
 
-    /** The reader takes a text for one of these whatever its zeros, its digits to spare or its offset from UTC. */
-    private static final Set<ColumnType> DROP_SPELLING =
-            Set.of(DECIMAL, ColumnType.FLOAT, TIME, TIMESTAMP, INTERVAL, JSONB);
+    /** The reader takes a text for one of these whatever its zeros, its letter case, its digits to spare or its offset from UTC. */
+    private static final Set<ColumnType> DROP_SPELLING = Stream.of(ColumnType.values())
+            .filter(type -> !type.isNested() && !TextValues.LOSSLESS.contains(type))
+            .collect(Collectors.toUnmodifiableSet());
 
     private static final Pattern HAS_SCALE = Pattern.compile("DECIMAL\\([0-9]+, ?[1-9]");
     private static final Pattern SCALE = Pattern.compile("DECIMAL\\([0-9]+, ?([0-9]{1,9})\\)");

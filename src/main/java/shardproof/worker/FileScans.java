@@ -1,6 +1,5 @@
 package shardproof.worker;
 
-import shardproof.job.ShardRule;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import shardproof.common.Refusal;
 import shardproof.format.FileFault;
 import shardproof.input.Split;
 import shardproof.job.FileRole;
+import shardproof.job.ShardRule;
 import shardproof.manifest.FileEntry;
 import shardproof.reconcile.BlockChecksums;
 import shardproof.reconcile.FileRecord;
@@ -101,8 +101,15 @@ final class FileScans {
             return switch (role) {
                 case FileRole.Faulty faulty -> faulty.refusal(file.path());
                 case FileRole.Skipped _ -> examineSkipped(file);
-                case FileRole.PassedOver(int owner) when owner != FileRole.ARCHIVE && file.size() > 0 -> examineSkipped(file) == null ? null : Refusal.at(Code.SKIP_HOLDS_ROWS, file.path(), "is named like a marker, but holds Parquet rows; rename it");
-default -> null;
+                case FileRole.PassedOver(int owner)
+                when owner != FileRole.ARCHIVE && file.size() > 0 ->
+                    examineSkipped(file) == null
+                            ? null
+                            : Refusal.at(
+                                    Code.SKIP_HOLDS_ROWS,
+                                    file.path(),
+                                    "is named like a marker, but holds Parquet rows; rename it");
+                default -> null;
             };
         } catch (StoreAccessException e) {
             throw e;
@@ -166,18 +173,24 @@ default -> null;
     }
 
     /** Whether rows were left out by their stored values, although their folder would have them compared. */
-private boolean hidesRows(FileRole.Data role, RowScanner.Result result) throws IOException {
-if (result.outsideRows() > 0 && role.liesInRangeOf(context.job)) {
-return true;
-}
-ShardRule rule = context.rule();
-return result.unmappedRows() > 0 && role.namedValues(context.job.shardColumn()).anyMatch(value -> rule.shardOf(value, 0, value.length) != ShardRule.UNPLACED);
-}
+    private boolean hidesRows(FileRole.Data role, RowScanner.Result result) throws IOException {
+        if (result.outsideRows() > 0 && role.liesInRangeOf(context.job)) {
+            return true;
+        }
+        ShardRule rule = context.rule();
+        return result.unmappedRows() > 0
+                && role.namedValues(context.job.shardColumn())
+                        .anyMatch(value -> rule.shardOf(value, 0, value.length) != ShardRule.UNPLACED);
+    }
 
-private @Nullable Refusal deferredFault(StoredFile file, FileRole.Data role, RowScanner.Result result) throws IOException {
-if (role.owner() == FileRole.ARCHIVE && hidesRows(role, result)) {
-return Refusal.at(Code.PATH_UNMATCHED, file.path(), "holds rows outside the job's range or shard map, but its folder's name puts them inside, and query engines go by that name. Move those rows to their own folder");
-}
+    private @Nullable Refusal deferredFault(StoredFile file, FileRole.Data role, RowScanner.Result result)
+            throws IOException {
+        if (role.owner() == FileRole.ARCHIVE && hidesRows(role, result)) {
+            return Refusal.at(
+                    Code.PATH_UNMATCHED,
+                    file.path(),
+                    "holds rows outside the job's range or shard map, but its folder's name puts them inside, and query engines go by that name. Move those rows to their own folder");
+        }
         if (result.deferredFault() != null) {
             return ChunkScan.refusal(file, result.deferredFault());
         }

@@ -1,6 +1,5 @@
 package shardproof.worker;
 
-import shardproof.job.Job;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.FileRole;
+import shardproof.job.Job;
 import shardproof.job.RangeBounds;
 import shardproof.manifest.FileEntry;
 import shardproof.reconcile.BlockChecksums;

@@ -16,7 +16,9 @@ record TwinTime(boolean local, Instant written) {
         try {
             return Stores.isRemote(file.path())
                     ? new TwinTime(false, S3Version.timeOf(file.physical()))
-                    : LocalVersion.of(file).map(version -> new TwinTime(true, Instant.EPOCH.plusNanos(version.modifiedNanos()))).orElse(null);
+                    : LocalVersion.of(file)
+                            .map(version -> new TwinTime(true, Instant.EPOCH.plusNanos(version.modifiedNanos())))
+                            .orElse(null);
         } catch (IOException noTime) {
             return null;
         }

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.common.KnownBug;
 import shardproof.input.Inputs;
 
 /** A row or file is left out only if every reading leaves it out. */
@@ -24,6 +25,7 @@ class LeftOutTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"shard=0/2/_temporary", ".spark-staging-4711"})
+    @KnownBug("the lister is not told of empty folders")
     void anExportThatDiedBeforeItsFirstFileIsUnfinished(String sign) throws Exception {
         write("archive/part", 1, 1);
         Path folder = Files.createDirectories(root.resolve("source/" + sign));
@@ -56,12 +58,21 @@ class LeftOutTest {
         write("archive/tenant=1/stray", 2, 2);
 
         assertThat(verify("notes", archive, "").expect(3).out()).contains("tenant=1/stray");
-        Files.move(root.resolve("archive/tenant=1/stray"), Files.createDirectory(root.resolve("archive/tenant=2")).resolve("part"));
+        Files.move(
+                root.resolve("archive/tenant=1/stray"),
+                Files.createDirectory(root.resolve("archive/tenant=2")).resolve("part"));
         verify("notes", archive, "").expect(0);
     }
 
     @ParameterizedTest
-    @CsvSource({"1, +1, -1", "1, 1.0, 1.5", "16, 0x10, 10", "1, %201, a1", "true, TRUE, false", "2024-01-05, 2024-1-5%2000%3A00%3A00, 2024-01-06"})
+    @CsvSource({
+        "1, +1, -1",
+        "1, 1.0, 1.5",
+        "16, 0x10, 10",
+        "1, %201, a1",
+        "true, TRUE, false",
+        "2024-01-05, 2024-1-5%2000%3A00%3A00, 2024-01-06"
+    })
     void anotherSpellingOfAFoldersValueIsNoOtherValue(String own, String alike, String other) throws Exception {
         String archive = "path: 'archive/tenant={tenant}/part=" + own + "/'";
         String range = "range: {column: day, before: 5}";

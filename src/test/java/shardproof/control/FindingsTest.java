@@ -1,7 +1,7 @@
 package shardproof.control;
 
-import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static shardproof.control.Site.archive;
 import static shardproof.control.Site.reason;
 import static shardproof.control.Site.source;
@@ -128,14 +128,18 @@ class FindingsTest extends OnSite {
         assertThat(site.takeReads()).filteredOn(archive(5)::equals).hasSize(2);
     }
 
-@Test
-void noAuditPassesAnArchiveThatHasBecomePartOfATable() throws Exception {
-site.verifyAndRelease();
-site.delete("source");
-site.write("_delta_log/00000000000000000000.json", "{}");
+    @Test
+    void noAuditPassesAnArchiveThatHasBecomePartOfATable() throws Exception {
+        site.verifyAndRelease();
+        site.delete("source");
+        site.write("_delta_log/00000000000000000000.json", "{}");
 
-assertThat(new Auditor(site).audit(null).shards()).map(ShardStatus::verdict, ShardStatus::code).containsOnly(tuple(REFUSED, Code.TABLE_FORMAT));
-site.delete("_delta_log");
-assertThat(new Auditor(site).audit(null).shards()).map(ShardStatus::verdict).containsOnly(VERIFIED);
-}
+        assertThat(new Auditor(site).audit(null).shards())
+                .map(ShardStatus::verdict, ShardStatus::code)
+                .containsOnly(tuple(REFUSED, Code.TABLE_FORMAT));
+        site.delete("_delta_log");
+        assertThat(new Auditor(site).audit(null).shards())
+                .map(ShardStatus::verdict)
+                .containsOnly(VERIFIED);
+    }
 }

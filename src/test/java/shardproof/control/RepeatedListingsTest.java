@@ -58,31 +58,33 @@ class RepeatedListingsTest extends OnNodes {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void aWorkerOnAStaleCopyDoesNotBothVerifyAndRelease(boolean newLeader) throws IOException {
-site.write(LATE, List.of(Row.of(1, 9)));
-odd.hides = path -> path.endsWith(LATE);
-join("odd", odd);
-assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
-dismissWorkers();
-if (newLeader) {
-restart();
-}
-// Whichever worker lists the source first is the stale one, under a new id.
-Map<String, WatchedStore> stores = Map.of("a", at(REAL), "b", at(REAL));
-AtomicInteger listings = new AtomicInteger();
-beforeTask = (worker, task) -> {
-if (task instanceof ListingTask.ListFiles listing && listing.folder().contains("/source/") && listings.incrementAndGet() == 1) {
-requireNonNull(stores.get(worker)).hides = odd.hides;
-}
-};
-stores.forEach(this::join);
+    @ValueSource(booleans = {false, true})
+    void aWorkerOnAStaleCopyDoesNotBothVerifyAndRelease(boolean newLeader) throws IOException {
+        site.write(LATE, List.of(Row.of(1, 9)));
+        odd.hides = path -> path.endsWith(LATE);
+        join("odd", odd);
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        dismissWorkers();
+        if (newLeader) {
+            restart();
+        }
+        // Whichever worker lists the source first is the stale one, under a new id.
+        Map<String, WatchedStore> stores = Map.of("a", at(REAL), "b", at(REAL));
+        AtomicInteger listings = new AtomicInteger();
+        beforeTask = (worker, task) -> {
+            if (task instanceof ListingTask.ListFiles listing
+                    && listing.folder().contains("/source/")
+                    && listings.incrementAndGet() == 1) {
+                requireNonNull(stores.get(worker)).hides = odd.hides;
+            }
+        };
+        stores.forEach(this::join);
 
-assertThat(site.release(1, null).refusal()).isNotNull();
-assertThat(site.release(0, null).refusal()).isNull();
-}
+        assertThat(site.release(1, null).refusal()).isNotNull();
+        assertThat(site.release(0, null).refusal()).isNull();
+    }
 
-@Test
+    @Test
     void aLoneWorkerListsTwice() {
         Queue<String> listers = listersOf("/archive/");
         join("sound", sound);

@@ -97,20 +97,22 @@ class ServedFolderTest extends OnSite {
 
     @ParameterizedTest
     @MethodSource("gateways")
-    void aCopyPassesOnTheOperatorsWordUnlessItHasTheFilesOwnTimes(Place place, UnaryOperator<Instant> times) throws IOException {
-setTimes(WRITTEN);
-sourceAt = place;
-assumed = "visible-expiry, separate-copy";
+    void aCopyPassesOnTheOperatorsWordUnlessItHasTheFilesOwnTimes(Place place, UnaryOperator<Instant> times)
+            throws IOException {
+        setTimes(WRITTEN);
+        sourceAt = place;
+        assumed = "visible-expiry, separate-copy";
 
-assertThat(release(BUCKET, timed(times))).containsOnly(times.apply(WRITTEN).equals(WRITTEN.truncatedTo(MILLIS)) ? Code.SIDES_OVERLAP : null);
-}
+        assertThat(release(BUCKET, timed(times)))
+                .containsOnly(times.apply(WRITTEN).equals(WRITTEN.truncatedTo(MILLIS)) ? Code.SIDES_OVERLAP : null);
+    }
 
-@Test
-void aDownloadThatWasGivenItsObjectsTimeIsACopy() throws IOException {
-setTimes(WRITTEN.truncatedTo(MILLIS));
-assumed = "visible-expiry, separate-copy";
+    @Test
+    void aDownloadThatWasGivenItsObjectsTimeIsACopy() throws IOException {
+        setTimes(WRITTEN.truncatedTo(MILLIS));
+        assumed = "visible-expiry, separate-copy";
 
-assertThat(release(BUCKET, timed(time -> time))).containsOnlyNulls();
+        assertThat(release(BUCKET, timed(time -> time))).containsOnlyNulls();
     }
 
     @Test
@@ -155,7 +157,8 @@ assertThat(release(BUCKET, timed(time -> time))).containsOnlyNulls();
         List<ShardStatus> findings = new ArrayList<>();
         afterwards = () -> findings.addAll(new Auditor(site).audit(null).shards());
 
-        assertThat(release(BUCKET, timed(time -> time.plusSeconds(copy ? 1 : 0)))).containsOnly(copy ? null : Code.SIDES_OVERLAP);
+        assertThat(release(BUCKET, timed(time -> time.plusSeconds(copy ? 1 : 0))))
+                .containsOnly(copy ? null : Code.SIDES_OVERLAP);
         assertThat(findings).hasSize(Site.SHARDS).map(ShardStatus::verdict).containsOnly(copy ? VERIFIED : REFUSED);
         assertThat(site.shardState(0).verdict()).isEqualTo(copy ? VERIFIED : REFUSED);
     }

@@ -1,7 +1,5 @@
 package shardproof.format;
 
-import org.apache.parquet.format.CompressionCodec;
-import java.io.IOException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +11,7 @@ import static shardproof.format.TestColumn.text;
 import com.google.common.base.Utf8;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +22,7 @@ import java.util.stream.Stream;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.IEEE754TotalOrder;
@@ -212,34 +212,44 @@ class ReadBackTest {
     }
 
     @Test
-void nothingMayFollowAGzipPagesLastMember() throws FileFault, IOException {
-byte[] emptyMember = TestFile.compress(CompressionCodec.GZIP, new byte[0]);
-byte[] namedMember = Bytes.concat(Arrays.copyOf(emptyMember, 10), new byte[] {'n', 0}, Arrays.copyOfRange(emptyMember, 10, emptyMember.length));
-namedMember[3] = 8;
-for (byte[] tail : List.of(emptyMember, namedMember, new byte[1], new byte[8], new byte[30])) {
-expect(Arrays.equals(tail, emptyMember), new TestFile(text("v", "a", "b").compressed(CompressionCodec.GZIP)).editCompressed(page -> Bytes.concat(page, tail)));
-}
-}
+    void nothingMayFollowAGzipPagesLastMember() throws FileFault, IOException {
+        byte[] emptyMember = TestFile.compress(CompressionCodec.GZIP, new byte[0]);
+        byte[] namedMember = Bytes.concat(
+                Arrays.copyOf(emptyMember, 10),
+                new byte[] {'n', 0},
+                Arrays.copyOfRange(emptyMember, 10, emptyMember.length));
+        namedMember[3] = 8;
+        for (byte[] tail : List.of(emptyMember, namedMember, new byte[1], new byte[8], new byte[30])) {
+            expect(
+                    Arrays.equals(tail, emptyMember),
+                    new TestFile(text("v", "a", "b").compressed(CompressionCodec.GZIP))
+                            .editCompressed(page -> Bytes.concat(page, tail)));
+        }
+    }
 
-@Test
-void aTimeMustLieBeforeMidnight() throws FileFault {
-expect(true, new TestFile(ints("v", 0, 86_399_999).as(ConvertedType.TIME_MILLIS)));
-refused(new TestFile(ints("v", 0, 86_400_000).as(ConvertedType.TIME_MILLIS)), "24:00:00");
-refused(new TestFile(longs("v", 86_400_000_000L).as(ConvertedType.TIME_MICROS).encoded(Encoding.RLE_DICTIONARY)), "24:00:00");
-}
+    @Test
+    void aTimeMustLieBeforeMidnight() throws FileFault {
+        expect(true, new TestFile(ints("v", 0, 86_399_999).as(ConvertedType.TIME_MILLIS)));
+        refused(new TestFile(ints("v", 0, 86_400_000).as(ConvertedType.TIME_MILLIS)), "24:00:00");
+        refused(
+                new TestFile(longs("v", 86_400_000_000L)
+                        .as(ConvertedType.TIME_MICROS)
+                        .encoded(Encoding.RLE_DICTIONARY)),
+                "24:00:00");
+    }
 
-@Test
-void aDictionaryThatNoRowUsesMustBeSound() throws FileFault {
-TestColumn nulls = text("v", null, null).encoded(Encoding.RLE_DICTIONARY);
-expect(true, new TestFile(nulls));
-expect(false, new TestFile(nulls).editHeaders(header -> {
-if (header.dictionary_page_header != null) {
-header.dictionary_page_header.num_values ^= 1;
-}
-}));
-}
+    @Test
+    void aDictionaryThatNoRowUsesMustBeSound() throws FileFault {
+        TestColumn nulls = text("v", null, null).encoded(Encoding.RLE_DICTIONARY);
+        expect(true, new TestFile(nulls));
+        expect(false, new TestFile(nulls).editHeaders(header -> {
+                    if (header.dictionary_page_header != null) {
+                        header.dictionary_page_header.num_values ^= 1;
+                    }
+                }));
+    }
 
-@Test
+    @Test
     void aStricterRulesFaultOutranksAReadBackFault() throws FileFault {
         TestFile file = new TestFile(ints("a", 1000).decimal(3, 0), text("b", "007"));
         var columns = List.of(Column.parse("a", "decimal"), Column.parse("b", "int"));

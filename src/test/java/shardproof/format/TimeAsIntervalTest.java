@@ -21,8 +21,10 @@ class TimeAsIntervalTest {
         List<List<String>> rows = Tables.read(file, columns);
         assertThat(Tables.text(INTERVAL, rows.getFirst().getFirst())).isEqualTo("P0M0DT" + seconds + "S");
         if (fitForArchive) {
-            assertThat(Tables.read(file, columns, Tables.ARCHIVE, PathValues.NONE))
-                    .isEqualTo(new Tables.Read(rows, null));
+            Tables.Read read = Tables.read(file, columns, Tables.ARCHIVE, PathValues.NONE);
+            assertThat(read.rows()).isEqualTo(rows);
+            assertThat(read.deferred() == null ? null : read.deferred().code())
+                    .isEqualTo(seconds == 86_400 ? Code.READ_BACK : null);
         } else {
             assertThatThrownBy(() -> Tables.read(file, columns, Tables.ARCHIVE, PathValues.NONE))
                     .isInstanceOfSatisfying(

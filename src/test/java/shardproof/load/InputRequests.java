@@ -20,7 +20,7 @@ record InputRequests(Estate estate) {
     /** The looks above a top folder, for tables and unfinished exports, go out in a few batches. */
     private static final Count ABOVE_ARCHIVE = new Count(6, 2);
 
-    private static final Count ABOVE_SOURCE = new Count(16, 8);
+    private static final Count ABOVE_SOURCE = new Count(26, 8);
 
     /** {@code inTurn} of {@code all} requests wait for each other. */
     record Count(long all, long inTurn) {

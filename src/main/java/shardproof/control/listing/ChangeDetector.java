@@ -1,6 +1,5 @@
 package shardproof.control.listing;
 
-import java.util.function.IntPredicate;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Sets;
@@ -14,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -108,8 +108,12 @@ public final class ChangeDetector {
     /** The listing on which a check rests: the last of several, each of which can void, or the first that stops every shard. */
     public CompletableFuture<ListingSnapshot> listForGate(Scope scope, String caller, boolean permitsDeletion) {
         int times = permitsDeletion ? session.places.timesToAsk() : 1;
-long lone = dealer.loneListings();
-return listInTurn(scope, caller, 1, done -> done < times || (permitsDeletion && done == 1 && dealer.loneListings() > lone));
+        long lone = dealer.loneListings();
+        return listInTurn(
+                scope,
+                caller,
+                1,
+                done -> done < times || (permitsDeletion && done == 1 && dealer.loneListings() > lone));
     }
 
     private CompletableFuture<ListingSnapshot> listInTurn(Scope scope, String caller, int count, IntPredicate again) {

@@ -1,10 +1,10 @@
 package shardproof.control.listing;
 
-import java.util.Collection;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -43,27 +43,28 @@ final class RangeDealer {
 
     private long loneListings;
 
-RangeDealer(String job, Scheduler scheduler, TaskCache tasks) {
+    RangeDealer(String job, Scheduler scheduler, TaskCache tasks) {
         this.job = job;
         this.scheduler = scheduler;
         this.tasks = tasks;
     }
 
     /**
- * How often a range may have been seen by one worker alone, although there is another. A new leader does not know who has
- * listed before, and a worker that has gone may be back under another id.
- */
-long loneListings() {
-return loneListings;
-}
+     * How often a range may have been seen by one worker alone, although there is another. A new leader does not know who has
+     * listed before, and a worker that has gone may be back under another id.
+     */
+    long loneListings() {
+        return loneListings;
+    }
 
-private void noteIfLone(String worker, Collection<String> before, Set<String> present) {
-if (before.stream().noneMatch(other -> !other.equals(worker) && present.contains(other)) && scheduler.hasWorkerBesides(job, Set.of(worker))) {
-loneListings++;
-}
-}
+    private void noteIfLone(String worker, Collection<String> before, Set<String> present) {
+        if (before.stream().noneMatch(other -> !other.equals(worker) && present.contains(other))
+                && scheduler.hasWorkerBesides(job, Set.of(worker))) {
+            loneListings++;
+        }
+    }
 
-/** Deals a step of a table's planning in the same way. */
+    /** Deals a step of a table's planning in the same way. */
     <R extends Result> CompletableFuture<R> plan(String step, Task<R> task) {
         List<String> before = planners.getOrDefault(step, List.of());
         int count = before.size();
@@ -73,7 +74,7 @@ loneListings++;
         WorkerChoice choice = WorkerChoice.avoiding(Set.copyOf(before.subList(0, count)));
         return tasks.run(task, choice).thenApply(result -> {
             noteIfLone(choice.finisher(), before, scheduler.workerNames().keySet());
-planners.put(
+            planners.put(
                     step,
                     Stream.concat(Stream.of(choice.finisher()), before.stream())
                             .limit(REMEMBERED_LISTINGS)
@@ -85,7 +86,7 @@ planners.put(
     /** The ranges of one listing. */
     final class Deal implements Function<ListFiles, CompletableFuture<Listed>> {
         private final Map<String, RangeMap<String, String>> listers = new HashMap<>();
-private final Set<String> present = scheduler.workerNames().keySet();
+        private final Set<String> present = scheduler.workerNames().keySet();
 
         @Override
         public CompletableFuture<Listed> apply(ListFiles task) {
@@ -128,7 +129,7 @@ private final Set<String> present = scheduler.workerNames().keySet();
                     : new PathRange(
                             task.range().after(), listed.rest().getFirst().after());
             noteIfLone(worker, listersOf(covered, earlier.getOrDefault(task.folder(), List.of())), present);
-listers.computeIfAbsent(task.folder(), _ -> TreeRangeMap.create()).putCoalescing(paths(covered), worker);
+            listers.computeIfAbsent(task.folder(), _ -> TreeRangeMap.create()).putCoalescing(paths(covered), worker);
         }
     }
 

@@ -31,13 +31,15 @@ public record StoreEvidence(StoreRule rule, Map<Integer, String> twins) {
     public static CompletableFuture<StoreEvidence> gather(Session session, Map<Integer, Decision.Basis> bases) {
         StoreRule rule = new StoreRule(session.job, session.places::of);
         boolean servedOnly = bases.keySet().stream().anyMatch(rule::timesMatter);
-Map<Integer, List<Page>> pages = Maps.transformValues(Maps.filterKeys(bases, servedOnly ? rule::timesMatter : rule::twinsMatter),
+        Map<Integer, List<Page>> pages = Maps.transformValues(
+                Maps.filterKeys(bases, servedOnly ? rule::timesMatter : rule::twinsMatter),
                 basis -> basis.source().pages());
         return findTwins(
                         session,
                         pages,
                         shard ->
-                                List.of(Objects.requireNonNull(bases.get(shard)).archiveNode()), servedOnly)
+                                List.of(Objects.requireNonNull(bases.get(shard)).archiveNode()),
+                        servedOnly)
                 .thenApply(twins -> new StoreEvidence(rule, twins));
     }
 
@@ -45,10 +47,14 @@ Map<Integer, List<Page>> pages = Maps.transformValues(Maps.filterKeys(bases, ser
     static CompletableFuture<Map<Integer, String>> findTwins(
             Session session, Map<Integer, List<Page>> pagesByShard, Function<Integer, List<String>> nodesOf) {
         return findTwins(session, pagesByShard, nodesOf, false);
-}
+    }
 
-private static CompletableFuture<Map<Integer, String>> findTwins(Session session, Map<Integer, List<Page>> pagesByShard, Function<Integer, List<String>> nodesOf, boolean servedOnly) {
-SortedMap<Long, SortedMap<Integer, List<Page>>> groups = new TreeMap<>();
+    private static CompletableFuture<Map<Integer, String>> findTwins(
+            Session session,
+            Map<Integer, List<Page>> pagesByShard,
+            Function<Integer, List<String>> nodesOf,
+            boolean servedOnly) {
+        SortedMap<Long, SortedMap<Integer, List<Page>>> groups = new TreeMap<>();
         long files = 0;
         for (var entry : new TreeMap<>(pagesByShard).entrySet()) {
             List<Page> pages = entry.getValue();
@@ -73,13 +79,19 @@ SortedMap<Long, SortedMap<Integer, List<Page>>> groups = new TreeMap<>();
 
     /** Why the shard may not be VERIFIED; null if it may. */
     public @Nullable Refusal ofVerdict(int shard) {
-        return rule.ofVerdict(shard, twins.get(shard), !twins.isEmpty());
+        Refusal served = rule.ofServedTwin(shard, twins.get(shard));
+        return served != null ? served : rule.ofVerdict(shard, twins.get(shard), !twins.isEmpty());
     }
 
     /** Why the shard's source may not be deleted; null if it may. One that is released already needs no count. */
     @Nullable
     Refusal ofDeletion(int shard, boolean released) {
-        Refusal sides = released ? rule.ofTwin(shard, twins.get(shard)) : ofVerdict(shard);
+        Refusal sides = released ? ofTwin(shard) : ofVerdict(shard);
         return sides != null ? sides : rule.ofExpiry(!twins.isEmpty());
+    }
+
+    private @Nullable Refusal ofTwin(int shard) {
+        String twin = twins.get(shard);
+        return rule.timesMatter(shard) ? rule.ofServedTwin(shard, twin) : rule.ofTwin(shard, twin);
     }
 }

@@ -1,8 +1,5 @@
 package shardproof.format.codec;
 
-import java.util.zip.DataFormatException;
-import java.util.zip.Inflater;
-import java.nio.ByteBuffer;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 
@@ -16,12 +13,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.zip.CRC32;
+import java.util.zip.DataFormatException;
 import java.util.zip.GZIPInputStream;
+import java.util.zip.Inflater;
 import org.apache.parquet.format.CompressionCodec;
 import org.brotli.dec.BrotliInputStream;
 import org.jspecify.annotations.Nullable;
@@ -79,9 +79,14 @@ public final class Codecs implements AutoCloseable {
         try {
             return switch (codec) {
                 case GZIP -> strictGzip(in, output, offset, length) || bareMembers(in, output, offset, length);
-case BROTLI -> Brotli4jLoader.isAvailable() ? nativeBrotli(in, output, offset, length) : decompress(codec, in, output, offset, length);
+                case BROTLI ->
+                    Brotli4jLoader.isAvailable()
+                            ? nativeBrotli(in, output, offset, length)
+                            : decompress(codec, in, output, offset, length);
                 case ZSTD -> hasUsualWindow(in) && decompress(codec, in, output, offset, length);
-                default -> decompress(codec, in, output, offset, length); }; } catch (RuntimeException e) {
+                default -> decompress(codec, in, output, offset, length);
+            };
+        } catch (RuntimeException e) {
             return false;
         }
     }
@@ -103,32 +108,32 @@ case BROTLI -> Brotli4jLoader.isAvailable() ? nativeBrotli(in, output, offset, l
     }
 
     /** The JDK's gzip stream ignores whatever follows the last member, and takes headers that DuckDB does not. */
-private static boolean bareMembers(MemorySegment stored, byte[] output, int offset, int length) {
-ByteBuffer in = ByteBuffer.wrap(stored.toArray(JAVA_BYTE)).order(ByteOrder.LITTLE_ENDIAN);
-int done = 0;
-try (Inflater zlib = new Inflater(true)) {
-do {
-if (in.getInt() != BARE_GZIP) {
-return false;
-}
-zlib.reset();
-zlib.setInput(in.position(in.position() + GZIP_HEADER_BYTES - Integer.BYTES));
-// One byte of the slack lets zlib reach the member's end.
-int bytes = zlib.inflate(output, offset + done, length - done + 1);
-CRC32 crc = new CRC32();
-crc.update(output, offset + done, bytes);
-done += bytes;
-if (!zlib.finished() || in.getInt() != (int) crc.getValue() || in.getInt() != bytes) {
-return false;
-}
-} while (in.hasRemaining());
-return done == length;
-} catch (DataFormatException e) {
-return false;
-}
-}
+    private static boolean bareMembers(MemorySegment stored, byte[] output, int offset, int length) {
+        ByteBuffer in = ByteBuffer.wrap(stored.toArray(JAVA_BYTE)).order(ByteOrder.LITTLE_ENDIAN);
+        int done = 0;
+        try (Inflater zlib = new Inflater(true)) {
+            do {
+                if (in.getInt() != BARE_GZIP) {
+                    return false;
+                }
+                zlib.reset();
+                zlib.setInput(in.position(in.position() + GZIP_HEADER_BYTES - Integer.BYTES));
+                // One byte of the slack lets zlib reach the member's end.
+                int bytes = zlib.inflate(output, offset + done, length - done + 1);
+                CRC32 crc = new CRC32();
+                crc.update(output, offset + done, bytes);
+                done += bytes;
+                if (!zlib.finished() || in.getInt() != (int) crc.getValue() || in.getInt() != bytes) {
+                    return false;
+                }
+            } while (in.hasRemaining());
+            return done == length;
+        } catch (DataFormatException e) {
+            return false;
+        }
+    }
 
-/** A streaming decoder refuses a frame that asks for a window of over 128 MiB. */
+    /** A streaming decoder refuses a frame that asks for a window of over 128 MiB. */
     private static boolean hasUsualWindow(MemorySegment frame) {
         boolean singleSegment = (frame.get(JAVA_BYTE, Integer.BYTES) & 0x20) != 0;
         return singleSegment || Byte.toUnsignedInt(frame.get(JAVA_BYTE, Integer.BYTES + 1)) <= ZSTD_WINDOW_OF_128_MIB;

@@ -1,11 +1,11 @@
 package shardproof.format.parquet;
 
-import java.util.concurrent.TimeUnit;
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
@@ -27,7 +27,7 @@ final class ChunkCheck {
     private enum Check {
         PRECISION("a decimal has more digits than its precision, so query engines fail on it or change it"),
         MIDNIGHT("a time is 24:00:00, which Polars reads as NULL, so store the column as text"),
-UTF8("it is annotated as text and holds invalid UTF-8, which query engines refuse or change"),
+        UTF8("it is annotated as text and holds invalid UTF-8, which query engines refuse or change"),
         JSON("it is annotated as JSON and holds a value that is none, which DuckDB refuses"),
         PANDAS("in the footer, pandas' schema gives it a type that a value does not fit, so pandas fails or rounds it"),
         STATISTICS("its statistics give a minimum or maximum that leaves out a value" + MISSES),
@@ -45,7 +45,14 @@ UTF8("it is annotated as text and holds invalid UTF-8, which query engines refus
 
     private static final List<Check> ALL = List.of(Check.values());
     private static final List<Check> OF_CHUNK = List.of(
-            Check.PRECISION, Check.MIDNIGHT, Check.UTF8, Check.JSON, Check.PANDAS, Check.STATISTICS, Check.BLOOM_FILTER, Check.TABLE);
+            Check.PRECISION,
+            Check.MIDNIGHT,
+            Check.UTF8,
+            Check.JSON,
+            Check.PANDAS,
+            Check.STATISTICS,
+            Check.BLOOM_FILTER,
+            Check.TABLE);
     private static final List<Check> OF_PAGE = List.of(Check.PAGE_INDEX);
 
     private final ReadContext context;
@@ -327,7 +334,7 @@ UTF8("it is annotated as text and holds invalid UTF-8, which query engines refus
         return switch (check) {
             case PRECISION -> precision == null || precision.contains(values, count);
             case MIDNIGHT -> !holdsMidnight(values, count);
-case UTF8 -> !text || Utf8.isValid(values, count);
+            case UTF8 -> !text || Utf8.isValid(values, count);
             case JSON -> !text || requireNonNull(column).meaning() != Meaning.JSON || JsonSyntax.isValid(values, count);
             case PANDAS -> casts.isEmpty() || casts.stream().allMatch(cast -> cast.keeps(values, count));
             case STATISTICS -> statistics == null || statistics.holdFor(values, count);
@@ -338,11 +345,13 @@ case UTF8 -> !text || Utf8.isValid(values, count);
     }
 
     private boolean holdsMidnight(StoredValues values, int count) {
-StoredColumn stored = requireNonNull(column);
-return stored.meaning() == Meaning.TIME && Arrays.stream(values.numbers, 0, count).anyMatch(units -> units == TimeUnit.DAYS.toSeconds(1) * stored.parameter());
-}
+        StoredColumn stored = requireNonNull(column);
+        return stored.meaning() == Meaning.TIME
+                && Arrays.stream(values.numbers, 0, count)
+                        .anyMatch(units -> units == TimeUnit.DAYS.toSeconds(1) * stored.parameter());
+    }
 
-private @Nullable FileFault tableFault(StoredValues values, int count) {
+    private @Nullable FileFault tableFault(StoredValues values, int count) {
         return context.table == null
                 ? null
                 : context.table.valueFault(requireNonNull(chunk).leaf, statistics, values, count);

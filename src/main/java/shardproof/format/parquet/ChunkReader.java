@@ -1,6 +1,5 @@
 package shardproof.format.parquet;
 
-import shardproof.common.Code;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -8,6 +7,7 @@ import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageType;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
 import shardproof.format.FileFault;
 
 /**
@@ -182,22 +182,29 @@ final class ChunkReader {
             throw countsDisagree();
         }
         if (dictionaryPage != null && !dictionaryLoaded) {
-checkUnused(dictionaryPage);
-}
-check.finish();
+            checkUnused(dictionaryPage);
+        }
+        check.finish();
     }
 
-/** Query engines also decode a page that no row needs. */
-private void checkUnused(StoredPage unused) throws FileFault {
-if (!context.checksReadBack()) {
-return;
-}
-try {
-var _ = unused.is(PageType.DICTIONARY_PAGE) ? dictionary() : unused.content(context, requireNonNull(chunk).codec(), pageBuffer);
-} catch (FileFault e) { if (e.code() == Code.FILE_OVER_LIMIT) { throw e; }
-context.deferReadBack(requireNonNull(column).name(), "query engines cannot read a page that no row needs: " + e.getMessage());
-}
-}
+    /** Query engines also decode a page that no row needs. */
+    private void checkUnused(StoredPage unused) throws FileFault {
+        if (!context.checksReadBack()) {
+            return;
+        }
+        try {
+            var _ = unused.is(PageType.DICTIONARY_PAGE)
+                    ? dictionary()
+                    : unused.content(context, requireNonNull(chunk).codec(), pageBuffer);
+        } catch (FileFault e) {
+            if (e.code() == Code.FILE_OVER_LIMIT) {
+                throw e;
+            }
+            context.deferReadBack(
+                    requireNonNull(column).name(),
+                    "query engines cannot read a page that no row needs: " + e.getMessage());
+        }
+    }
 
     private int decode(DataPage open, int entries, StoredValues out) throws FileFault {
         int count = flat ? open.readPresentRows(entries, out.presentRows) : open.readLevels(entries, out);
@@ -229,9 +236,9 @@ context.deferReadBack(requireNonNull(column).name(), "query engines cannot read 
             entriesSkipped = 0;
             closePage();
             check.page(next);
-if (next.values == 0) {
-checkUnused(next);
-}
+            if (next.values == 0) {
+                checkUnused(next);
+            }
         } else if (nextPageOffset == pages.start) {
             dictionaryPage = next;
         } else {

@@ -3,6 +3,7 @@ package shardproof.rules.custody;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -87,9 +88,13 @@ public final class AuditRule {
         if (rows.differs()) {
             return finding(rows, Verdict.MISMATCH, new Refusal(Code.RELEASED_ROWS_DIFFER, difference(rows)));
         }
-        // Rows that may have been read from the released files themselves prove nothing.
-        Refusal alias =
-                facts.objection() != null && facts.objection().code() == Code.SIDES_OVERLAP ? facts.objection() : null;
+        // Rows prove nothing if they may have been read from the released files, or from files that a table has
+        // dropped.
+        Refusal alias = facts.objection() != null
+                        && Set.of(Code.SIDES_OVERLAP, Code.TABLE_FORMAT)
+                                .contains(facts.objection().code())
+                ? facts.objection()
+                : null;
         Refusal refusal = Stream.of(
                         unproved.isEmpty() ? null : unproved(unproved), facts.unaccounted(), expiry(facts), alias)
                 .filter(Objects::nonNull)

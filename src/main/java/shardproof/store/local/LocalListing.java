@@ -1,6 +1,5 @@
 package shardproof.store.local;
 
-import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -11,6 +10,7 @@ import java.time.Duration;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import shardproof.store.Listing;
@@ -41,11 +41,13 @@ final class LocalListing implements Listing {
     @Override
     public void visit(String folder, PathRange range, Predicate<StoredFile> visitor) throws IOException {
         visitWithFolders(folder, range, visitor, _ -> {});
-}
+    }
 
-@Override
-public void visitWithFolders(String folder, PathRange range, Predicate<StoredFile> visitor, Consumer<String> folders) throws IOException {
-PathRange within = range.within(folder);
+    @Override
+    public void visitWithFolders(
+            String folder, PathRange range, Predicate<StoredFile> visitor, Consumer<String> folders)
+            throws IOException {
+        PathRange within = range.within(folder);
         if (within == null) {
             return;
         }
@@ -76,10 +78,10 @@ PathRange within = range.within(folder);
     private final class Walk {
         private final PathRange range;
         private final Predicate<StoredFile> visitor;
-private final Consumer<String> folders;
+        private final Consumer<String> folders;
 
         Walk(PathRange range, Predicate<StoredFile> visitor, Consumer<String> folders) {
-this.folders = folders;
+            this.folders = folders;
             this.range = range;
             this.visitor = visitor;
         }
@@ -90,7 +92,7 @@ this.folders = folders;
                     throw new IOException(folder + ": File name too long");
                 }
                 folders.accept(folder);
-return walk(open, folder);
+                return walk(open, folder);
             }
         }
 

@@ -1,15 +1,15 @@
 package shardproof.store.s3;
 
 import com.google.common.base.Strings;
-import com.google.common.collect.Sets;
-import java.util.Set;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,45 +32,75 @@ record AmazonRule(
 
     private static final Set<String> EXPIRATIONS = Set.of("Expiration", "AllVersionsExpiration");
 
-/** None of these deletes a current object. */
-private static final Set<String> OTHER_PARTS = Set.of("ID", "Status", "Prefix", "Tag", "Filter", "Transition", "NoncurrentVersionTransition", "NoncurrentVersionExpiration", "DelMarkerExpiration", "AbortIncompleteMultipartUpload", "AbortMultipartUpload");
+    /** None of these deletes a current object. */
+    private static final Set<String> OTHER_PARTS = Set.of(
+            "ID",
+            "Status",
+            "Prefix",
+            "Tag",
+            "Filter",
+            "Transition",
+            "NoncurrentVersionTransition",
+            "NoncurrentVersionExpiration",
+            "DelMarkerExpiration",
+            "AbortIncompleteMultipartUpload",
+            "AbortMultipartUpload");
 
-private static final Set<String> EXPIRATION_PARTS = Set.of("Days", "Date", "ExpiredObjectDeleteMarker", "ExpiredObjectAllVersions", "DeleteMarker");
-private static final Set<String> FILTER_PARTS = Set.of("And", "Prefix", "Tag", "Key", "Value", "ObjectSizeGreaterThan", "ObjectSizeLessThan");
+    private static final Set<String> EXPIRATION_PARTS =
+            Set.of("Days", "Date", "ExpiredObjectDeleteMarker", "ExpiredObjectAllVersions", "DeleteMarker");
+    private static final Set<String> FILTER_PARTS =
+            Set.of("And", "Prefix", "Tag", "Key", "Value", "ObjectSizeGreaterThan", "ObjectSizeLessThan");
 
-/** The parts of a {@code Rule} element that delete current objects. An unknown action may do so too, and throws. */
-static List<AmazonRule> parse(XmlElement rule) {
-String status = rule.children("Status").findFirst().orElseThrow(() -> new IllegalArgumentException("no status")).text();
-if (status.equals("Disabled")) {
-return List.of();
-}
-rule.requireOnly(Sets.union(EXPIRATIONS, OTHER_PARTS));
-return rule.children().filter(part -> EXPIRATIONS.contains(part.name()))
-.map(expiration -> parse(rule, expiration))
-.filter(parsed -> parsed.age != null || parsed.date != null)
-.toList();
-}
+    /** The parts of a {@code Rule} element that delete current objects. An unknown action may do so too, and throws. */
+    static List<AmazonRule> parse(XmlElement rule) {
+        String status = rule.children("Status")
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("no status"))
+                .text();
+        if (status.equals("Disabled")) {
+            return List.of();
+        }
+        rule.requireOnly(Sets.union(EXPIRATIONS, OTHER_PARTS));
+        return rule.children()
+                .filter(part -> EXPIRATIONS.contains(part.name()))
+                .map(expiration -> parse(rule, expiration))
+                .filter(parsed -> parsed.age != null || parsed.date != null)
+                .toList();
+    }
 
-/** An unknown part of a filter may negate or widen the others, so such a rule counts for every object. */
-private static AmazonRule parse(XmlElement rule, XmlElement expiration) {
-expiration.requireOnly(EXPIRATION_PARTS);
-Duration age = positive(expiration, "Days").map(Duration::ofDays).orElse(null);
-Instant date = expiration.time("Date").orElse(null);
-if (!rule.all("Filter").flatMap(filter -> filter.all("*")).map(XmlElement::name).allMatch(FILTER_PARTS::contains)) {
-return new AmazonRule("", -1, Long.MAX_VALUE, Map.of(), age, date);
-}
-return new AmazonRule(prefixOf(rule), positive(rule, "ObjectSizeGreaterThan").orElse(-1L), positive(rule, "ObjectSizeLessThan").orElse(Long.MAX_VALUE), tagsIn(rule), age, date);
-}
+    /** An unknown part of a filter may negate or widen the others, so such a rule counts for every object. */
+    private static AmazonRule parse(XmlElement rule, XmlElement expiration) {
+        expiration.requireOnly(EXPIRATION_PARTS);
+        Duration age = positive(expiration, "Days").map(Duration::ofDays).orElse(null);
+        Instant date = expiration.time("Date").orElse(null);
+        if (!rule.all("Filter")
+                .flatMap(filter -> filter.all("*"))
+                .map(XmlElement::name)
+                .allMatch(FILTER_PARTS::contains)) {
+            return new AmazonRule("", -1, Long.MAX_VALUE, Map.of(), age, date);
+        }
+        return new AmazonRule(
+                prefixOf(rule),
+                positive(rule, "ObjectSizeGreaterThan").orElse(-1L),
+                positive(rule, "ObjectSizeLessThan").orElse(Long.MAX_VALUE),
+                tagsIn(rule),
+                age,
+                date);
+    }
 
-/** A store may go by any one of several prefixes, or by a filter alone, so only what all of them share is certain. */
-private static String prefixOf(XmlElement rule) {
-boolean filterLacksOne = rule.all("Filter").anyMatch(filter -> !filter.text().isBlank() && prefixesIn(filter).findAny().isEmpty());
-return filterLacksOne ? "" : prefixesIn(rule).reduce(Strings::commonPrefix).orElse("");
-}
+    /** A store may go by any one of several prefixes, or by a filter alone, so only what all of them share is certain. */
+    private static String prefixOf(XmlElement rule) {
+        boolean filterLacksOne = rule.all("Filter")
+                .anyMatch(filter ->
+                        !filter.text().isBlank() && prefixesIn(filter).findAny().isEmpty());
+        return filterLacksOne
+                ? ""
+                : prefixesIn(rule).reduce(Strings::commonPrefix).orElse("");
+    }
 
-private static Stream<String> prefixesIn(XmlElement parent) {
-return parent.all("Prefix").map(XmlElement::text).filter(prefix -> !prefix.isEmpty());
-}
+    private static Stream<String> prefixesIn(XmlElement parent) {
+        return parent.all("Prefix").map(XmlElement::text).filter(prefix -> !prefix.isEmpty());
+    }
 
     /** Some stores write a number that is not set as 0. */
     static Optional<Long> positive(XmlElement parent, String name) {

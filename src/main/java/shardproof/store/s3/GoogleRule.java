@@ -40,10 +40,15 @@ record GoogleRule(
      */
     static Optional<GoogleRule> parse(XmlElement rule, XmlElement configuration) {
         rule.requireOnly(Set.of("Action", "Condition", "ID"));
-rule.all("Action").forEach(action -> action.requireOnly(Set.of("Delete", "SetStorageClass", "AbortIncompleteMultipartUpload")));
-// An unknown condition can only narrow the rule, unless it holds others, which it may negate.
-rule.all("Condition").flatMap(XmlElement::children).filter(condition -> !condition.name().startsWith("Matches")).forEach(condition -> condition.requireOnly(Set.of()));
-boolean harmless = rule.text("SetStorageClass").isPresent()
+        rule.all("Action")
+                .forEach(action ->
+                        action.requireOnly(Set.of("Delete", "SetStorageClass", "AbortIncompleteMultipartUpload")));
+        // An unknown condition can only narrow the rule, unless it holds others, which it may negate.
+        rule.all("Condition")
+                .flatMap(XmlElement::children)
+                .filter(condition -> !condition.name().startsWith("Matches"))
+                .forEach(condition -> condition.requireOnly(Set.of()));
+        boolean harmless = rule.text("SetStorageClass").isPresent()
                 || rule.text("AbortIncompleteMultipartUpload").isPresent();
         if (rule.text("Delete").isEmpty() && !harmless) {
             throw new IllegalArgumentException("an unknown action");

@@ -37,7 +37,7 @@ record Lifecycle(List<LifecycleRule> rules, Set<String> harmless, Map<String, Du
         Map<String, Duration> noncurrentAges = new HashMap<>();
         try {
             root.requireOnly(Set.of("Rule", "TransitionDefaultMinimumObjectSize", "ExpiryUpdatedAt"));
-for (XmlElement rule : root.all("Rule").toList()) {
+            for (XmlElement rule : root.all("Rule").toList()) {
                 boolean deletes = rules.addAll(
                         rule.text("Action").isPresent()
                                 ? GoogleRule.parse(rule, root).stream().toList()

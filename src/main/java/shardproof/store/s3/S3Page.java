@@ -1,16 +1,15 @@
 package shardproof.store.s3;
 
-import java.util.function.UnaryOperator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import java.io.StringReader;
-import java.net.URLDecoder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
@@ -73,10 +72,10 @@ record S3Page(
             if (event == XMLStreamConstants.START_ELEMENT) {
                 switch (xml.getLocalName()) {
                     case "Key" -> {
-requireNoKeyLeft(fields);
-fields.put("Key", xml.getElementText());
-}
-case "ETag",
+                        requireNoKeyLeft(fields);
+                        fields.put("Key", xml.getElementText());
+                    }
+                    case "ETag",
                             "Size",
                             "LastModified",
                             "StorageClass",
@@ -95,7 +94,7 @@ case "ETag",
             }
         }
         requireNoKeyLeft(fields);
-if (fields.containsKey("KeyCount") && Integer.parseInt(take(fields, "KeyCount")) != objects.size()) {
+        if (fields.containsKey("KeyCount") && Integer.parseInt(take(fields, "KeyCount")) != objects.size()) {
             throw new XMLStreamException("another number of keys than it counts");
         }
         // A store may say only after its keys whether it encoded them.
@@ -109,12 +108,12 @@ if (fields.containsKey("KeyCount") && Integer.parseInt(take(fields, "KeyCount"))
     }
 
     private static void requireNoKeyLeft(Map<String, String> fields) throws XMLStreamException {
-if (fields.containsKey("Key")) {
-throw new XMLStreamException("a key in an unknown element");
-}
-}
+        if (fields.containsKey("Key")) {
+            throw new XMLStreamException("a key in an unknown element");
+        }
+    }
 
-private static Entry takeEntry(Map<String, String> fields) throws XMLStreamException {
+    private static Entry takeEntry(Map<String, String> fields) throws XMLStreamException {
         String version = S3Version.of(take(fields, "ETag"), take(fields, "LastModified"));
         String storageClass =
                 Objects.requireNonNullElse(fields.remove("StorageClass"), Storage.STANDARD.storageClass());

@@ -35,10 +35,12 @@ final class S3Retention implements Retention {
                 XmlElement answer = XmlElement.parse(client.send(request, null).body());
                 Lifecycle shown = Lifecycle.parse(answer);
                 // SeaweedFS stamps a lifetime on each file for good, and no request shows which rules a bucket has had.
-if (client.vendor(bucket) == Vendor.SEAWEEDFS) {
-throw new UnknownExpiryException(bucket + ": has or had a lifecycle rule, and SeaweedFS goes on deleting files by rules that were replaced or removed. Copy the archive to a bucket that never had one");
-}
-return shown;
+                if (client.vendor(bucket) == Vendor.SEAWEEDFS) {
+                    throw new UnknownExpiryException(
+                            bucket
+                                    + ": has or had a lifecycle rule, and SeaweedFS goes on deleting files by rules that were replaced or removed. Copy the archive to a bucket that never had one");
+                }
+                return shown;
             });
         } catch (NoSuchFileException e) {
             return Lifecycle.NONE;

@@ -1,8 +1,9 @@
 package shardproof.store.s3;
 
-import java.util.ArrayList;
+import com.google.common.base.Strings;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,7 +11,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import shardproof.store.PathRange;
 
 /** The latest version of each key, which unlike a listing also shows the keys that were deleted. */
@@ -48,7 +48,7 @@ final class S3Versions {
         String upTo = range.upTo();
         Map<String, String> marker = after == null
                 ? Map.of()
-                : Map.of("key-marker", S3Path.parse(after).key());
+                : Map.of("key-marker", S3Path.parse(startFor(after, folder)).key());
         Set<Map<String, String>> asked = new HashSet<>();
         while (asked.add(marker)) {
             Map<String, String> query = new HashMap<>(marker);
@@ -71,31 +71,38 @@ final class S3Versions {
         throw new IOException(folder + ": S3's listing of versions does not advance");
     }
 
-private static List<Latest> latestIn(XmlElement page, S3Path folder) throws IOException {
-UnaryOperator<String> decode = page.keyDecoder();
-List<Latest> keys = new ArrayList<>();
-for (XmlElement entry : page.children().toList()) {
-boolean deleted = entry.name().equals("DeleteMarker");
-String key = entry.text("Key").orElse(null);
-if ((key != null) != (deleted || entry.name().equals("Version"))) {
-throw malformed(folder, entry.name());
-}
-if (key != null && flag(entry, "IsLatest", folder)) {
-keys.add(new Latest(folder.root() + decode.apply(key), deleted));
-}
-}
-return keys;
-}
+    private static List<Latest> latestIn(XmlElement page, S3Path folder) throws IOException {
+        UnaryOperator<String> decode = page.keyDecoder();
+        List<Latest> keys = new ArrayList<>();
+        for (XmlElement entry : page.children().toList()) {
+            boolean deleted = entry.name().equals("DeleteMarker");
+            String key = entry.text("Key").orElse(null);
+            if ((key != null) != (deleted || entry.name().equals("Version"))) {
+                throw malformed(folder, entry.name());
+            }
+            if (key != null && flag(entry, "IsLatest", folder)) {
+                keys.add(new Latest(folder.root() + decode.apply(key), deleted));
+            }
+        }
+        return keys;
+    }
 
-private static boolean flag(XmlElement parent, String name, S3Path folder) throws IOException {
-return switch (parent.text(name).orElse("")) {
-case "true" -> true;
-case "false" -> false;
-default -> throw malformed(folder, name);
-};
-}
+    private static boolean flag(XmlElement parent, String name, S3Path folder) throws IOException {
+        return switch (parent.text(name).orElse("")) {
+            case "true" -> true;
+            case "false" -> false;
+            default -> throw malformed(folder, name);
+        };
+    }
 
-private static IOException malformed(S3Path folder, String element) {
-return new IOException(folder + ": S3's listing of versions is malformed at " + element);
-}
+    private static IOException malformed(S3Path folder, String element) {
+        return new IOException(folder + ": S3's listing of versions is malformed at " + element);
+    }
+
+    /** SeaweedFS lists {@code a-1/} after {@code a/}, but holds a marker against its keys byte by byte. */
+    private static String startFor(String after, S3Path prefix) {
+        int slash = after.indexOf(
+                '/', Strings.commonPrefix(after, prefix.toString()).length());
+        return slash < 0 ? after : S3Cursor.justBefore(after.substring(0, slash));
+    }
 }

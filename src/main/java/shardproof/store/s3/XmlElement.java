@@ -1,16 +1,15 @@
 package shardproof.store.s3;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import org.w3c.dom.Node;
-import java.util.Objects;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,6 +17,7 @@ import javax.xml.parsers.DocumentBuilder;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.parsers.ParserConfigurationException;
 import org.w3c.dom.Element;
+import org.w3c.dom.Node;
 import org.w3c.dom.NodeList;
 import org.xml.sax.SAXException;
 import org.xml.sax.helpers.DefaultHandler;
@@ -53,16 +53,16 @@ record XmlElement(Element element) {
 
     /** Undoes the encoding that a listing declares for its keys. */
     UnaryOperator<String> keyDecoder() throws RetryableException {
-return keyDecoder(text("EncodingType").orElse(""));
-}
+        return keyDecoder(text("EncodingType").orElse(""));
+    }
 
-static UnaryOperator<String> keyDecoder(String encoding) throws RetryableException {
-return switch (encoding) {
-case "" -> key -> key;
-case "url" -> key -> URLDecoder.decode(key, UTF_8);
-default -> throw new RetryableException("S3's listing has an unknown encoding");
-};
-}
+    static UnaryOperator<String> keyDecoder(String encoding) throws RetryableException {
+        return switch (encoding) {
+            case "" -> key -> key;
+            case "url" -> key -> URLDecoder.decode(key, UTF_8);
+            default -> throw new RetryableException("S3's listing has an unknown encoding");
+        };
+    }
 
     String name() {
         return element.getLocalName();
@@ -73,20 +73,22 @@ default -> throw new RetryableException("S3's listing has an unknown encoding");
     }
 
     /** The elements directly below this one. */
-Stream<XmlElement> children() {
-return Stream.iterate(element.getFirstChild(), Objects::nonNull, Node::getNextSibling).filter(Element.class::isInstance).map(node -> new XmlElement((Element) node));
-}
+    Stream<XmlElement> children() {
+        return Stream.iterate(element.getFirstChild(), Objects::nonNull, Node::getNextSibling)
+                .filter(Element.class::isInstance)
+                .map(node -> new XmlElement((Element) node));
+    }
 
-Stream<XmlElement> children(String name) {
-return children().filter(child -> child.name().equals(name));
-}
+    Stream<XmlElement> children(String name) {
+        return children().filter(child -> child.name().equals(name));
+    }
 
-/** Throws an {@link IllegalArgumentException} if an element directly below this one has another name. */
-void requireOnly(Set<String> known) {
-children().forEach(child -> checkArgument(known.contains(child.name()), "%s in %s", child.name(), name()));
-}
+    /** Throws an {@link IllegalArgumentException} if an element directly below this one has another name. */
+    void requireOnly(Set<String> known) {
+        children().forEach(child -> checkArgument(known.contains(child.name()), "%s in %s", child.name(), name()));
+    }
 
-/** The elements of this name at any depth. */
+    /** The elements of this name at any depth. */
     Stream<XmlElement> all(String name) {
         NodeList found = element.getElementsByTagNameNS("*", name);
         return IntStream.range(0, found.getLength()).mapToObj(index -> new XmlElement((Element) found.item(index)));

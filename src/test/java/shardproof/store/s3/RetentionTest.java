@@ -67,13 +67,13 @@ class RetentionTest {
     @CsvSource({
         "'', true",
         "<Filter/>, true",
-"<Filter><Not><Prefix>logs/</Prefix></Not></Filter>, true",
-"<Filter><Not><Tag><Key>keep</Key><Value>yes</Value></Tag></Not></Filter>, true",
-"<Filter><Prefix>logs/</Prefix><Or><Prefix>arc/</Prefix></Or></Filter>, true",
-"<Prefix>logs/</Prefix><Filter><Prefix>arc/</Prefix></Filter>, true",
-"<Prefix>logs/</Prefix><Filter><ObjectSizeGreaterThan>1</ObjectSizeGreaterThan></Filter>, true",
-"<Prefix>logs/</Prefix><Filter><Prefix>logs/</Prefix></Filter>, false",
-"<Prefix>logs/</Prefix><Filter/>, false",
+        "<Filter><Not><Prefix>logs/</Prefix></Not></Filter>, true",
+        "<Filter><Not><Tag><Key>keep</Key><Value>yes</Value></Tag></Not></Filter>, true",
+        "<Filter><Prefix>logs/</Prefix><Or><Prefix>arc/</Prefix></Or></Filter>, true",
+        "<Prefix>logs/</Prefix><Filter><Prefix>arc/</Prefix></Filter>, true",
+        "<Prefix>logs/</Prefix><Filter><ObjectSizeGreaterThan>1</ObjectSizeGreaterThan></Filter>, true",
+        "<Prefix>logs/</Prefix><Filter><Prefix>logs/</Prefix></Filter>, false",
+        "<Prefix>logs/</Prefix><Filter/>, false",
         "<Prefix>arc/</Prefix>, true",
         "<Filter><Prefix>arc/fi</Prefix></Filter>, true",
         "<Filter><Prefix>arc/files</Prefix></Filter>, false",
@@ -129,7 +129,9 @@ class RetentionTest {
         assertThat(expiry()).as("a date without a rule").isEqualTo("2034-01-01T00:00:00Z");
 
         enable(TAGGED);
-assertThatThrownBy(this::expiry).hasMessageContaining(name.startsWith("SeaweedFS") ? "has or had a lifecycle rule" : "s3:GetObjectTagging");
+        assertThatThrownBy(this::expiry)
+                .hasMessageContaining(
+                        name.startsWith("SeaweedFS") ? "has or had a lifecycle rule" : "s3:GetObjectTagging");
         lifecycle = DENIED;
         assertThatThrownBy(this::expiry)
                 .isInstanceOf(UnknownExpiryException.class)
@@ -149,11 +151,11 @@ assertThatThrownBy(this::expiry).hasMessageContaining(name.startsWith("SeaweedFS
     @ValueSource(
             strings = {
                 "<ListBucketResult/>",
-"<LifecycleConfiguration><Policy>delete</Policy></LifecycleConfiguration>",
-"<LifecycleConfiguration><Rule><Status>Enabled</Status><Shred/></Rule></LifecycleConfiguration>",
-"<LifecycleConfiguration><Rule><Status>Enabled</Status><Expiration><CreatedBeforeDate>2030-01-01</CreatedBeforeDate></Expiration></Rule></LifecycleConfiguration>",
-"<LifecycleConfiguration><Rule><Action><SetStorageClass>COLD</SetStorageClass><Shred/></Action></Rule></LifecycleConfiguration>",
-"<LifecycleConfiguration><Rule><Action><Delete/></Action><Condition><Not><IsLive>false</IsLive></Not></Condition></Rule></LifecycleConfiguration>",
+                "<LifecycleConfiguration><Policy>delete</Policy></LifecycleConfiguration>",
+                "<LifecycleConfiguration><Rule><Status>Enabled</Status><Shred/></Rule></LifecycleConfiguration>",
+                "<LifecycleConfiguration><Rule><Status>Enabled</Status><Expiration><CreatedBeforeDate>2030-01-01</CreatedBeforeDate></Expiration></Rule></LifecycleConfiguration>",
+                "<LifecycleConfiguration><Rule><Action><SetStorageClass>COLD</SetStorageClass><Shred/></Action></Rule></LifecycleConfiguration>",
+                "<LifecycleConfiguration><Rule><Action><Delete/></Action><Condition><Not><IsLive>false</IsLive></Not></Condition></Rule></LifecycleConfiguration>",
                 "<LifecycleConfiguration><Rule>",
                 "<LifecycleConfiguration><Rule><Action><Shred/></Action></Rule></LifecycleConfiguration>",
                 "<LifecycleConfiguration><Rule><Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>"
@@ -164,14 +166,12 @@ assertThatThrownBy(this::expiry).hasMessageContaining(name.startsWith("SeaweedFS
         assertThatThrownBy(this::expiry).isInstanceOf(IOException.class);
     }
 
-    
-
     @ParameterizedTest
     @ValueSource(
             strings = {
                 "",
                 "<Rule><Status>Disabled</Status>" + TEN_DAYS + "</Rule>",
-"<Rule><Status>Enabled</Status><Prefix>logs/</Prefix>" + TEN_DAYS + "</Rule>",
+                "<Rule><Status>Enabled</Status><Prefix>logs/</Prefix>" + TEN_DAYS + "</Rule>",
                 "<Rule><Status>Enabled</Status><Expiration><Days>36500</Days></Expiration></Rule>"
             })
     void anyRulePastOrPresentLeavesTheLifetimeUnknownOnSeaweedFs(String rule) throws IOException {

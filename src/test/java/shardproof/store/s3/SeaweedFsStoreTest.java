@@ -91,23 +91,36 @@ class SeaweedFsStoreTest extends S3Contract {
     }
 
     @Test
-void aBucketThatNeverHadARuleKeepsTheFiles() throws IOException {
-StoredFile file = fileUnder();
+    void norIsItInAFolderThatSortsBeforeItsElderSibling() throws IOException {
+        try (BucketAdmin admin = new BucketAdmin(server)) {
+            folder = admin.create();
+            writeAll(List.of("acme/new", "acme/old", "acme-corp/a", "acme-corp/b"));
+            admin.enableVersioning(folder);
+        }
+        store.delete(folder + "acme/old");
+        store.delete(folder + "acme-corp/a");
 
-assertThat(store.retention(folder).expires(file)).isNull();
-}
+        assertThat(names(PathRange.ALL)).containsExactlyInAnyOrder("acme/new", "acme-corp/b");
+    }
 
-@Test
-void aHarmlessRuleHidesNoneThatItHasReplaced() throws IOException {
-for (String harmless : List.of(ABORTS_UPLOADS, expires("logs/"))) {
-StoredFile file = fileUnder(expires(""), harmless);
+    @Test
+    void aBucketThatNeverHadARuleKeepsTheFiles() throws IOException {
+        StoredFile file = fileUnder();
 
-assertThatThrownBy(() -> store.retention(folder).expires(file)).isInstanceOf(UnknownExpiryException.class);
-}
-}
+        assertThat(store.retention(folder).expires(file)).isNull();
+    }
 
-@Test
-void aFileThatKeepsTheLifetimeOfARemovedRuleIsNotTakenToLast() throws IOException, InterruptedException {
+    @Test
+    void aHarmlessRuleHidesNoneThatItHasReplaced() throws IOException {
+        for (String harmless : List.of(ABORTS_UPLOADS, expires("logs/"))) {
+            StoredFile file = fileUnder(expires(""), harmless);
+
+            assertThatThrownBy(() -> store.retention(folder).expires(file)).isInstanceOf(UnknownExpiryException.class);
+        }
+    }
+
+    @Test
+    void aFileThatKeepsTheLifetimeOfARemovedRuleIsNotTakenToLast() throws IOException, InterruptedException {
         StoredFile file = fileUnder(expires(""));
         try (BucketAdmin admin = new BucketAdmin(server)) {
             admin.call(new S3Request("DELETE", S3Path.parse(folder), Map.of("lifecycle", ""), Map.of(), null));
