@@ -36,7 +36,7 @@ public record DatabaseRule(
 
     /** For a table that is no longer as its released slices were, or whose slices are lost. */
     public static final String FINISH_THE_DELETION =
-            "remove no row by hand: archive any late rows, and verify an export of them alone if the deletion is unfinished;"
+            "remove no row by hand: archive any late rows, and if they are no top-up, verify an export of them alone;"
                     + " put back the archive's copy of each released row that was changed (save its new values first) or deleted apart from its slice;"
                     + " and once an audit has passed, finish with the saved script, even if it is now named .stale";
 

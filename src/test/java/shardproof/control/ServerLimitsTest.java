@@ -138,6 +138,16 @@ class ServerLimitsTest {
     }
 
     @Test
+    void aNewLeaderWaitsOutAnOutageAsItsPredecessorWould() {
+        scheduler.awaitEarlierConnections();
+        submit("a", "one/app", 1, null);
+        failFor(500, "a");
+        assertThat(results.get("a")).isNotDone();
+        failFor(130, "a");
+        assertThat(results.get("a")).isCompletedExceptionally();
+    }
+
+    @Test
     void aServerThatHasNeverAnsweredIsSoonRefusedAndEachCommandWaitsAnew() {
         for (String id : List.of("a", "b")) {
             submit(id, "mistyped/app", 1, null);

@@ -55,7 +55,9 @@ final class ServerLimits {
         final SequencedSet<OpenTask> waiting = new LinkedHashSet<>();
         final Set<OpenTask> admitted = new HashSet<>();
         final List<Lingering> lingering = new ArrayList<>();
-        final Set<String> answeredUrls = new HashSet<>();
+
+        /** Those that have answered, or whose reads this leader has taken over from an earlier one. */
+        final Set<String> knownUrls = new HashSet<>();
 
         /** The tick since which its open tasks have only failed. */
         @Nullable
@@ -79,7 +81,7 @@ final class ServerLimits {
 
     void answered(OpenTask task) {
         if (applyTo(task)) {
-            serverOf(task).answeredUrls.add(databaseOf(task).url());
+            serverOf(task).knownUrls.add(databaseOf(task).url());
             serverOf(task).downSince = null;
         }
     }
@@ -94,7 +96,7 @@ final class ServerLimits {
         Server server = serverOf(task);
         long since = requireNonNullElse(server.downSince, ticks.getAsLong());
         server.downSince = since;
-        boolean known = server.answeredUrls.contains(databaseOf(task).url());
+        boolean known = server.knownUrls.contains(databaseOf(task).url());
         return ticks.getAsLong() - since < (known ? OUTAGE_TICKS : UNKNOWN_OUTAGE_TICKS);
     }
 
@@ -110,6 +112,9 @@ final class ServerLimits {
     boolean holdBack(OpenTask task) {
         if (!applyTo(task) || serverOf(task).admitted.contains(task)) {
             return false;
+        }
+        if (ticks.getAsLong() < admitsFrom) {
+            serverOf(task).knownUrls.add(databaseOf(task).url());
         }
         serverOf(task).waiting.add(task);
         return true;

@@ -1,15 +1,12 @@
 package shardproof.input.database;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -17,38 +14,30 @@ import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.format.FileFault;
 import shardproof.input.InputException;
+import shardproof.input.database.ServerConnection.Step;
 import shardproof.job.DatabaseUrl;
 import shardproof.job.SourceDatabase;
 
 /**
- * Reads tables over one connection, which it opens when it is needed and drops after any failure. Each step is a
+ * Reads tables over one {@link ServerConnection}. Each step is a
  * transaction of its own, so no snapshot outlives a slice. One thread uses it at a time.
  */
 public final class Database implements AutoCloseable {
-    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration COUNT_TIMEOUT = Duration.ofDays(1);
-    private static final Duration LEASE_CHECK = Duration.ofMillis(100);
-    private static final int MAX_MESSAGE_CHARACTERS = 300;
 
     private final DatabaseUrl url;
-    private final Map<String, String> environment;
     private final ReadLimits limits;
     private final Dialect dialect;
-    private @Nullable ConnectionLease lease;
-    private @Nullable Connection connection;
+    private final ServerConnection server;
     private @Nullable String expectedOrigin;
-    private boolean hasPassword;
-
-    private interface Step<T, E extends Exception> {
-        T run(Sql sql) throws SQLException, InputException, E;
-    }
 
     /** The environment names the password file. */
     public Database(DatabaseUrl url, Map<String, String> environment, ReadLimits limits) {
         this.url = url;
-        this.environment = Map.copyOf(environment);
+
         this.limits = limits;
         dialect = Dialect.of(url.engine());
+        server = new ServerConnection(url, environment, limits);
     }
 
     public static Database of(SourceDatabase source) {
@@ -57,7 +46,7 @@ public final class Database implements AutoCloseable {
 
     /** Once the lease ends, so does the connection, and every step is cancelled. */
     public Database under(ConnectionLease granted) {
-        lease = granted;
+        server.under(granted);
         return this;
     }
 
@@ -78,7 +67,7 @@ public final class Database implements AutoCloseable {
 
     /** Takes the name as SQL spells it, and refuses a table whose rows cannot all be read. */
     public DatabaseTable inspect(String name) throws InputException {
-        DatabaseTable table = transaction(limits.statementTimeout(), sql -> dialect.find(sql, name));
+        DatabaseTable table = server.transaction(limits.statementTimeout(), sql -> dialect.find(sql, name));
         if (table.primaryKey().isEmpty()) {
             throw DatabaseTable.unsupported(
                     table.label(), "has no primary key, by which it could be read in slices. Add one.");
@@ -94,7 +83,7 @@ public final class Database implements AutoCloseable {
     }
 
     public ServerPosition position() throws InputException {
-        return transaction(limits.statementTimeout(), dialect::position);
+        return server.transaction(limits.statementTimeout(), dialect::position);
     }
 
     /** On MySQL the identifier also names the table, since the manual's guarded DROP may take no other. */
@@ -183,7 +172,7 @@ public final class Database implements AutoCloseable {
     }
 
     public TableSize estimate(DatabaseTable table) throws InputException {
-        List<String> found = transaction(limits.statementTimeout(), sql -> dialect.estimate(sql, table));
+        List<String> found = server.transaction(limits.statementTimeout(), sql -> dialect.estimate(sql, table));
         return new TableSize(Long.parseLong(found.get(0)), Long.parseLong(found.get(1)));
     }
 
@@ -220,7 +209,7 @@ public final class Database implements AutoCloseable {
 
     @Override
     public void close() {
-        disconnect(false);
+        server.close();
     }
 
     private <T, E extends Exception> T locked(DatabaseTable table, Step<T, E> step) throws InputException, E {
@@ -230,7 +219,7 @@ public final class Database implements AutoCloseable {
     /** The lock comes before the step's snapshot, to which a table that was rewritten meanwhile would look empty. */
     private <T, E extends Exception> T locked(RowSelection selection, Duration timeout, Step<T, E> step)
             throws InputException, E {
-        return transaction(timeout, sql -> {
+        return server.transaction(timeout, sql -> {
             if (!dialect.lock(sql, selection.table()).equals(selection.table())) {
                 throw new InputException(
                         Code.FILE_CHANGED,
@@ -242,99 +231,5 @@ public final class Database implements AutoCloseable {
             }
             return step.run(sql);
         });
-    }
-
-    private <T, E extends Exception> T transaction(Duration timeout, Step<T, E> step) throws InputException, E {
-        boolean finished = false;
-        try {
-            var sql = new Sql(connect());
-            // The server's own timeout comes first, unless the server has stopped answering.
-            sql.connection()
-                    .setNetworkTimeout(
-                            Runnable::run,
-                            Math.toIntExact(timeout.plus(CONNECT_TIMEOUT).toMillis()));
-            dialect.begin(sql, limits.lockTimeout(), timeout);
-            if (lease != null) {
-                dialect.watchSocket(sql);
-            }
-            T result = step.run(sql);
-            sql.execute("COMMIT");
-            finished = true;
-            return result;
-        } catch (SQLException e) {
-            throw refusal(e);
-        } finally {
-            if (!finished) {
-                disconnect(true);
-                requireLease();
-            }
-        }
-    }
-
-    private Connection connect() throws SQLException, InputException {
-        requireLease();
-        if (connection == null) {
-            String password = PasswordFile.find(url, environment);
-            hasPassword = password != null;
-            // Given none at all, a driver would look in places of its own.
-            connection = dialect.connect(url, Objects.requireNonNullElse(password, ""), CONNECT_TIMEOUT);
-            if (lease != null) {
-                abortAtEndOf(lease, connection);
-            }
-        }
-        return connection;
-    }
-
-    private void requireLease() {
-        if (lease != null) {
-            lease.require();
-        }
-    }
-
-    /** A result that this cuts short cannot pass for a whole one, since its COMMIT then fails. */
-    private static void abortAtEndOf(ConnectionLease lease, Connection open) {
-        Thread.ofPlatform().daemon().name("connection-lease").start(() -> {
-            try {
-                while (!open.isClosed() && lease.holds()) {
-                    Uninterruptibles.sleepUninterruptibly(LEASE_CHECK);
-                }
-                if (!open.isClosed()) {
-                    open.abort(Runnable::run);
-                }
-            } catch (SQLException _) {
-                // The connection is broken already.
-            }
-        });
-    }
-
-    /** An orderly close in the middle of a result would first read all the rest of it. */
-    private void disconnect(boolean abruptly) {
-        try (Connection open = connection) {
-            if (open != null && abruptly) {
-                open.abort(Runnable::run);
-            }
-        } catch (SQLException _) {
-            // The connection has written nothing, so nothing is lost with it.
-        } finally {
-            connection = null;
-        }
-    }
-
-    /** It has no cause attached, and quotes no message about a value, since the ledger's readers may not see rows. */
-    private InputException refusal(SQLException failure) {
-        Code code = dialect.classify(failure, hasPassword);
-        String said = String.valueOf(failure.getMessage())
-                .lines()
-                .findFirst()
-                .orElse("")
-                .replaceAll("\\p{C}", "?");
-        String cause = code == Code.VALUE_INVALID
-                ? "the server cannot send a value or take a bound (SQLSTATE " + failure.getSQLState() + ")"
-                : said.substring(0, Math.min(said.length(), MAX_MESSAGE_CHARACTERS));
-        String advice = code == Code.CREDENTIALS
-                ? " (" + FileFault.quote(url.user()) + " needs SELECT on the whole table, and its password in the file"
-                        + " that " + url.engine().passwordVariable + " names)"
-                : "";
-        return new InputException(code, url.place() + ": " + cause + advice);
     }
 }

@@ -41,8 +41,14 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
     /** Starts a read-only transaction in which each statement sees all that was committed before it. */
     abstract void begin(Sql sql, Duration lockTimeout, Duration statementTimeout) throws SQLException;
 
-    /** Has the server, if it can, notice a closed socket during a count, which sends nothing until it ends. */
-    void watchSocket(Sql sql) throws SQLException {}
+    /** Has the server end the session, and so free its lock, if the client takes no rows and asks nothing for so long. */
+    abstract void limitSilence(Sql sql, Duration silence) throws SQLException;
+
+    /** Names the session that serves this transaction, and its server. */
+    abstract List<String> session(Sql sql) throws SQLException;
+
+    /** Whether another {@link #session} runs on this server, and is not waiting for its client. */
+    abstract boolean isWorking(Sql sql, List<String> session) throws SQLException;
 
     /** Finds a table by its name as SQL spells it, and describes it. */
     abstract DatabaseTable find(Sql sql, String name) throws SQLException, InputException;
@@ -84,7 +90,7 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
         return decoder;
     }
 
-    /** What a failure means, by its SQLSTATE or number. */
+    /** What a failure means, by its SQLSTATE or number. Only one that is known to pass with time is an outage. */
     abstract Code classify(SQLException failure, boolean hasPassword);
 
     /** The table, with its alias. */

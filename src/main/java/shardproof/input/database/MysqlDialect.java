@@ -54,8 +54,13 @@ final class MysqlDialect extends Dialect {
     /** It gives no bytes for these. */
     private static final Set<String> UNKNOWN_TO_THE_DRIVER = Set.of("json", "vector");
 
-    static {
-        // The driver would log each of the server's errors, which can quote a row.
+    /** A lack of memory, threads or connections; a lock or a timeout; a changed definition; a server that is offline or has dropped its client. */
+    private static final Set<Integer> OUTAGES =
+            Set.of(1021, 1037, 1038, 1041, 1135, 1203, 1226, 1461, 1205, 3024, 1412, 1615, 3032, 3169, 4031);
+
+    private static final int UNKNOWN_VARIABLE = 1193;
+
+    static { // The driver would log each of the server's errors, which can quote a row.
         System.setProperty("mariadb.logging.disable", "true");
     }
 
@@ -66,6 +71,7 @@ final class MysqlDialect extends Dialect {
         properties.setProperty("password", password);
         properties.setProperty("database", url.database());
         properties.setProperty("connectTimeout", Long.toString(timeout.toMillis()));
+        properties.setProperty("socketFactory", SilenceWatch.Sockets.class.getName());
         properties.setProperty("useServerPrepStmts", "true");
         properties.setProperty("cachePrepStmts", "false");
         properties.setProperty("tinyInt1isBit", "false");
@@ -94,15 +100,49 @@ final class MysqlDialect extends Dialect {
         String ownLimits = version(sql).isMariaDBServer()
                 ? "max_statement_time = " + BigDecimal.valueOf(statementTimeout.toMillis(), 3)
                 : "innodb_parallel_read_threads = 1, max_execution_time = " + statementTimeout.toMillis();
-        // DEFAULT would be the server's own limit, which cuts a result short without a sign.
-        sql.execute(
-                "SET SESSION sql_select_limit = 18446744073709551615, sql_big_selects = 1, sql_mode = 'ALLOW_INVALID_DATES',"
-                        + " sql_quote_show_create = 1,"
-                        + " time_zone = '+00:00', character_set_results = NULL, lock_wait_timeout = "
-                        + Math.max(1, lockTimeout.toSeconds()) + ", " + ownLimits);
+        try {
+            // DEFAULT would be the server's own limit, which cuts a result short without a sign.
+            sql.execute(
+                    "SET SESSION sql_select_limit = 18446744073709551615, sql_big_selects = 1, sql_mode = 'ALLOW_INVALID_DATES',"
+                            + " sql_quote_show_create = 1,"
+                            + " time_zone = '+00:00', character_set_results = NULL, lock_wait_timeout = "
+                            + Math.max(1, lockTimeout.toSeconds()) + ", " + ownLimits);
+        } catch (SQLException e) {
+            // The version alone would not do, since a proxy may greet with any.
+            throw e.getErrorCode() != UNKNOWN_VARIABLE
+                    ? e
+                    : new SQLException(
+                            "the server's version is " + version(sql).getVersion()
+                                    + ", and shardproof needs MySQL 8.0.14 or MariaDB 10.1 at least",
+                            e.getSQLState(),
+                            UNKNOWN_VARIABLE,
+                            e);
+        }
         MysqlReplication.readCausally(sql);
         sql.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
         sql.execute("START TRANSACTION READ ONLY");
+    }
+
+    /** MariaDB discards its unsent buffer when it drops an idle client, and that drains in three of the steps that a write waits for. */
+    @Override
+    void limitSilence(Sql sql, Duration silence) throws SQLException {
+        sql.execute("SET SESSION net_write_timeout = %s, wait_timeout = %s"
+                .formatted(silence.toSeconds(), 3 * silence.toSeconds()));
+    }
+
+    @Override
+    List<String> session(Sql sql) throws SQLException {
+        return sql.rows("SELECT CONNECTION_ID(), " + IDENTIFIER).getFirst();
+    }
+
+    @Override
+    boolean isWorking(Sql sql, List<String> session) throws SQLException {
+        return sql.values(
+                        "SELECT " + IDENTIFIER
+                                + " FROM information_schema.processlist WHERE id = ? AND command <> 'Sleep'"
+                                + " AND IFNULL(state, '') NOT IN ('Sending to client', 'Writing to net')",
+                        session.getFirst())
+                .contains(session.getLast());
     }
 
     @Override
@@ -206,7 +246,11 @@ final class MysqlDialect extends Dialect {
             }
             sink.accept(row);
         }
-        statement.close();
+        try {
+            statement.close();
+        } catch (SQLException _) {
+            // The result was whole, although the server has dropped the connection since.
+        }
     }
 
     private static void add(ResultSet result, int field, WireFormat format, RowRecord row) throws SQLException {
@@ -272,13 +316,26 @@ final class MysqlDialect extends Dialect {
             // No access to the database, to the server, to a table or to a column; an expired password; a locked
             // account.
             case 1044, 1045, 1130, 1698, 1142, 1143, 1820, 1862, 3118, 4151 -> Code.CREDENTIALS;
-            // A damaged table or index does not mend with time.
-            case 1030, 1034, 1712, 1877 -> Code.FILE_UNREADABLE;
+            case UNKNOWN_VARIABLE -> Code.DATABASE_UNSUPPORTED;
+            // These quote a value.
+            case 1300, 1366, 1525 -> Code.VALUE_INVALID;
             // No such database or table, or no such name can exist.
             case 1049, 1146, 1102, 1103 -> Code.SOURCE_ABSENT;
             default ->
-                String.valueOf(failure.getSQLState()).startsWith("22") ? Code.VALUE_INVALID : Code.STORE_UNAVAILABLE;
+                String.valueOf(failure.getSQLState()).startsWith("22")
+                        ? Code.VALUE_INVALID
+                        : isOutage(failure) ? Code.STORE_UNAVAILABLE : Code.FILE_UNREADABLE;
         };
+    }
+
+    /** The driver's own failures have no number. A proxy passes on a client's, from 2000, or has its own, from 9000. */
+    private static boolean isOutage(SQLException failure) {
+        int number = failure.getErrorCode();
+        return number <= 0
+                || number / 1000 == 2
+                || number / 1000 == 9
+                || OUTAGES.contains(number)
+                || String.valueOf(failure.getSQLState()).matches("(08|40|70)...");
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
@@ -32,6 +33,12 @@ final class PostgresDialect extends Dialect {
     private static final DateTimeFormatter AFTER_YEAR =
             DateTimeFormatter.ofPattern("-MM-dd HH:mm:ss.SSSSSS", Locale.ROOT);
 
+    private static final String STARTED =
+            "pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time())::pg_catalog.int8::pg_catalog.text";
+
+    /** Connections, conflicts, resources, locks, shutdowns and timeouts. The driver's own failures have no state, or 99999. */
+    private static final Pattern OUTAGES = Pattern.compile("(08|40|53|55|57)...|25P0[34]|58030|72000|99999|");
+
     @Override
     Connection connect(DatabaseUrl url, String password, Duration timeout) throws SQLException {
         var properties = new Properties();
@@ -40,6 +47,7 @@ final class PostgresDialect extends Dialect {
         PGProperty.APPLICATION_NAME.set(properties, "shardproof");
         PGProperty.CONNECT_TIMEOUT.set(properties, (int) timeout.toSeconds());
         PGProperty.SOCKET_TIMEOUT.set(properties, (int) timeout.toSeconds());
+        PGProperty.SOCKET_FACTORY.set(properties, SilenceWatch.Sockets.class.getName());
         PGProperty.TCP_KEEP_ALIVE.set(properties, true);
         // A named statement would outlive its transaction, which a pooler may not allow.
         PGProperty.PREPARE_THRESHOLD.set(properties, 0);
@@ -62,8 +70,27 @@ final class PostgresDialect extends Dialect {
     }
 
     @Override
-    void watchSocket(Sql sql) throws SQLException {
-        // Not all servers have this setting.
+    List<String> session(Sql sql) throws SQLException {
+        return sql.rows("SELECT pg_catalog.pg_backend_pid(), " + STARTED).getFirst();
+    }
+
+    @Override
+    boolean isWorking(Sql sql, List<String> session) throws SQLException {
+        return sql
+                .rows(
+                        "SELECT " + STARTED
+                                + ", wait_event_type FROM pg_catalog.pg_stat_get_activity(?::pg_catalog.int4)",
+                        session.getFirst())
+                .stream()
+                .anyMatch(row -> row.getFirst().equals(session.getLast())
+                        && !row.getLast().equals("Client"));
+    }
+
+    @Override
+    void limitSilence(Sql sql, Duration silence) throws SQLException {
+        sql.execute("SET LOCAL tcp_user_timeout = %1$s; SET LOCAL idle_in_transaction_session_timeout = %1$s"
+                .formatted(silence.toMillis()));
+        // A count sends nothing until it ends, so only this setting shows it a closed socket. Not all servers have it.
         sql.execute("""
                 SELECT pg_catalog.set_config('client_connection_check_interval', '1s', true)
                 WHERE pg_catalog.current_setting('client_connection_check_interval', true) IS NOT NULL
@@ -185,10 +212,12 @@ final class PostgresDialect extends Dialect {
             // The driver's own answer to a server that asks for a password.
             case "08004" -> hasPassword ? Code.STORE_UNAVAILABLE : Code.CREDENTIALS;
             case "3D000", "3F000", "42P01", "42601", "42602" -> Code.SOURCE_ABSENT;
-            // Damage and exceeded limits do not pass with time.
-            case "XX000", "XX001", "XX002", "58P01", "54000" -> Code.FILE_UNREADABLE;
+
             case "0A000", "42883" -> Code.DATABASE_UNSUPPORTED;
-            default -> state.startsWith("22") ? Code.VALUE_INVALID : Code.STORE_UNAVAILABLE;
+            default ->
+                state.startsWith("22")
+                        ? Code.VALUE_INVALID
+                        : OUTAGES.matcher(state).matches() ? Code.STORE_UNAVAILABLE : Code.FILE_UNREADABLE;
         };
     }
 

@@ -369,6 +369,29 @@ abstract class DatabaseContract extends OnDatabase {
     }
 
     @Test
+    void theServerDropsAReaderThatIsPaused() throws Exception {
+        RowSelection selection = selectLarge();
+        database.close();
+        database = open(url("reader", "127.0.0.1", "?sslmode=require"), DatabaseServer.PASSWORD, IMPATIENT);
+        var paused = new FutureTask<>(this::awaitNoReader);
+
+        assertRefused(
+                Code.STORE_UNAVAILABLE,
+                () -> database.under(outlastingLease()).read(selection, KeySlice.ALL, List.of(), _ -> paused.run()));
+
+        paused.get();
+    }
+
+    @Test
+    void anErrorThatIsNotKnownToPassIsNoOutage() throws Exception {
+        DatabaseTable table = selectNotes().table();
+        assertRefused(
+                Code.FILE_UNREADABLE,
+                () -> database.find(
+                        table, "t.id = (SELECT id FROM " + table.qualifiedName() + ")", List.of(), _ -> {}));
+    }
+
+    @Test
     void theServersCertificateIsVerifiedUnlessTheUrlSaysOtherwise() throws Exception {
         createNotes();
         String trusted = "?sslrootcert=" + server.certificate();

@@ -153,6 +153,16 @@ class MysqlTest extends DatabaseContract {
     }
 
     @Test
+    void aServerThatLacksASettingIsRefusedAsTooOld() throws Exception {
+        try (var old = new Relay(server.port, (_, bytes) -> bytes.replace("lock_wait_timeout", "a_later_variable_"));
+                Database reader =
+                        open("mysql://admin@127.0.0.1:" + old.port() + "/mysql?sslmode=disable", "", LIMITS)) {
+            assertThat(assertRefused(Code.DATABASE_UNSUPPORTED, () -> reader.inspect("notes")))
+                    .contains("8.0.14");
+        }
+    }
+
+    @Test
     void aZeroDateIsNoNullAndTwoIsNoBool() throws Exception {
         admin.execute(
                 "CREATE TABLE odd (id int PRIMARY KEY, gone datetime, flag boolean); INSERT INTO odd VALUES (1, '0000-00-00', 2)");

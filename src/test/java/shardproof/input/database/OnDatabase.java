@@ -51,6 +51,9 @@ import shardproof.worker.SliceScan;
 @Tag("tools")
 abstract class OnDatabase {
     static final ReadLimits LIMITS = ReadLimits.DEFAULT;
+    static final ReadLimits IMPATIENT = new ReadLimits(
+            Duration.ofMinutes(1), LIMITS.statementTimeout(), Duration.ofSeconds(3), Duration.ofSeconds(3));
+
     int sliceRows = 4;
 
     private static final AtomicInteger DATABASES = new AtomicInteger();
@@ -263,6 +266,11 @@ abstract class OnDatabase {
         assertThat(refusal.refusal().code()).as(refusal.getMessage()).isEqualTo(code);
         assertThat(refusal.getMessage()).doesNotContain("s3cret");
         return refusal.getMessage();
+    }
+
+    /** A paused process cannot act on the end of its lease. */
+    static ConnectionLease outlastingLease() {
+        return new ConnectionLease(System.nanoTime() + Duration.ofHours(1).toNanos());
     }
 
     static <T> FutureTask<T> inBackground(Callable<T> work) {

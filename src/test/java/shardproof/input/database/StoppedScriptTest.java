@@ -1,6 +1,7 @@
 package shardproof.input.database;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -9,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.oracle.DuckDb;
 import shardproof.rules.DatabaseRule;
 
 /** Each way out that a refusal names works, once a script has deleted the first of three slices. */
@@ -36,11 +38,39 @@ class StoppedScriptTest extends OnNotes {
     void aLateRowIsExportedAlone() throws Exception {
         Files.delete(root.resolve("source/shard=0/first.parquet"));
         addRows("late", "generate_series(301, 301)");
-        if (direct) {
-            assertAdvised();
-        }
 
         describeSource("path: 'source/shard=0/'");
+        certify();
+        release(0, "--sql=delete");
+        runScript(0);
+        assertFinished();
+    }
+
+    @Test
+    void aLateRowAmongTheReleasedOnesIsATopUp() throws Exception {
+        assumeTrue(direct);
+        admin.execute("INSERT INTO notes VALUES (301, 'not archived')");
+        assertAdvised();
+        admin.execute("DELETE FROM notes WHERE id = 301");
+        addRows("late", "generate_series(301, 301)");
+        for (int id : new int[] {300, 301}) {
+            admin.execute("UPDATE notes SET body = 'edited' WHERE id = " + id);
+            assertAdvised();
+            admin.execute("UPDATE notes SET body = 'note ' || id");
+        }
+        try (var duck = new DuckDb(1)) {
+            duck.execute("COPY (SELECT n AS id, 'note ' || n AS body FROM range(200, 400, 2) r(n)) TO "
+                    + DuckDb.quote(root.resolve("archive/twice.parquet")));
+        }
+        assertThat(run("verify", jobFile).exitCode())
+                .as("a slice that is archived twice is no later row")
+                .isNotZero();
+        Files.delete(root.resolve("archive/twice.parquet"));
+
+        certify();
+        assertThat(release(0, "--sql=delete").at("/database/rows").asInt()).isEqualTo(151);
+        addRows("later", "generate_series(499, 499)");
+        runScript(PSQL_SCRIPT_FAILED);
         certify();
         release(0, "--sql=delete");
         runScript(0);

@@ -1,0 +1,182 @@
+package shardproof.input.database;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.format.FileFault;
+import shardproof.input.InputException;
+import shardproof.job.DatabaseUrl;
+
+/** One connection to a server, which is opened when it is needed and dropped after any failure. One thread uses it at a time. */
+final class ServerConnection {
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration LEASE_CHECK = Duration.ofMillis(100);
+    private static final int MAX_MESSAGE_CHARACTERS = 300;
+
+    private final DatabaseUrl url;
+    private final Map<String, String> environment;
+    private final ReadLimits limits;
+    private final Dialect dialect;
+    private @Nullable ConnectionLease lease;
+    private @Nullable Connection connection;
+    private @Nullable SilenceWatch watch;
+    private volatile List<String> session = List.of();
+    private boolean hasPassword;
+
+    interface Step<T, E extends Exception> {
+        T run(Sql sql) throws SQLException, InputException, E;
+    }
+
+    ServerConnection(DatabaseUrl url, Map<String, String> environment, ReadLimits limits) {
+        this.url = url;
+        this.environment = Map.copyOf(environment);
+        this.limits = limits;
+        dialect = Dialect.of(url.engine());
+    }
+
+    void under(ConnectionLease granted) {
+        lease = granted;
+    }
+
+    void close() {
+        disconnect(false);
+    }
+
+    <T, E extends Exception> T transaction(Duration timeout, Step<T, E> step) throws InputException, E {
+        boolean finished = false;
+        try {
+            var sql = new Sql(connect());
+            // The server's own timeout comes first, unless the server has stopped answering.
+            sql.connection()
+                    .setNetworkTimeout(
+                            Runnable::run,
+                            Math.toIntExact(timeout.plus(CONNECT_TIMEOUT).toMillis()));
+            session = List.of();
+            dialect.begin(sql, limits.lockTimeout(), timeout);
+            if (lease != null) {
+                dialect.limitSilence(sql, limits.readerSilence());
+            }
+            // Behind a pooler, each transaction may have another.
+            session = dialect.session(sql);
+            T result = step.run(sql);
+            // A driver can take a result that the lease's end has cut short for a whole one.
+            requireLease();
+            finished = commit(sql);
+            return result;
+        } catch (SQLException e) {
+            throw refusal(e);
+        } finally {
+            if (!finished) {
+                disconnect(true);
+                requireLease();
+            }
+        }
+    }
+
+    /** The server may have dropped a reader that was still taking a whole result from its buffers. That result counts. */
+    private static boolean commit(Sql sql) {
+        try {
+            sql.execute("COMMIT");
+            return true;
+        } catch (SQLException _) {
+            return false;
+        }
+    }
+
+    /** A server that turns the question away, as at a limit on connections, may well be working. */
+    private boolean isWorking(String password) {
+        List<String> asked = session;
+        if (asked.isEmpty()) {
+            return false;
+        }
+        try (Connection probe = dialect.connect(url, password, PROBE_TIMEOUT)) {
+            probe.setNetworkTimeout(Runnable::run, Math.toIntExact(PROBE_TIMEOUT.toMillis()));
+            return dialect.isWorking(new Sql(probe), asked);
+        } catch (SQLException e) {
+            return e.getErrorCode() > 0 || !String.valueOf(e.getSQLState()).startsWith("08");
+        }
+    }
+
+    private Connection connect() throws SQLException, InputException {
+        requireLease();
+        if (connection == null) {
+            String password = PasswordFile.find(url, environment);
+            hasPassword = password != null;
+            // Given none at all, a driver would look in places of its own.
+            String given = Objects.requireNonNullElse(password, "");
+            watch = new SilenceWatch(limits.serverSilence(), () -> isWorking(given));
+            connection = watch.open(() -> dialect.connect(url, given, CONNECT_TIMEOUT));
+            if (lease != null) {
+                abortAtEndOf(lease, connection);
+            }
+        }
+        return connection;
+    }
+
+    private void requireLease() {
+        if (lease != null) {
+            lease.require();
+        }
+    }
+
+    private static void abortAtEndOf(ConnectionLease lease, Connection open) {
+        Thread.ofPlatform().daemon().name("connection-lease").start(() -> {
+            try {
+                while (!open.isClosed() && lease.holds()) {
+                    Uninterruptibles.sleepUninterruptibly(LEASE_CHECK);
+                }
+                if (!open.isClosed()) {
+                    open.abort(Runnable::run);
+                }
+            } catch (SQLException _) {
+                // The connection is broken already.
+            }
+        });
+    }
+
+    /** An orderly close in the middle of a result would first read all the rest of it. */
+    private void disconnect(boolean abruptly) {
+        try (Connection open = connection) {
+            if (open != null && abruptly) {
+                open.abort(Runnable::run);
+            }
+        } catch (SQLException _) {
+            // The connection has written nothing, so nothing is lost with it.
+        } finally {
+            connection = null;
+        }
+    }
+
+    /** It has no cause attached, and quotes no message about a value, since the ledger's readers may not see rows. */
+    private InputException refusal(SQLException failure) {
+        if (watch != null && watch.gaveUp()) {
+            watch = null;
+            return new InputException(
+                    Code.STORE_UNAVAILABLE,
+                    url.place() + ": the connection has been silent for "
+                            + limits.serverSilence().toSeconds()
+                            + " s, and the server is not seen to work on its statement");
+        }
+        Code code = dialect.classify(failure, hasPassword);
+        String said = String.valueOf(failure.getMessage())
+                .lines()
+                .findFirst()
+                .orElse("")
+                .replaceAll("\\p{C}", "?");
+        String cause = code == Code.VALUE_INVALID
+                ? "the server cannot send a value or take a bound (SQLSTATE " + failure.getSQLState() + ")"
+                : said.substring(0, Math.min(said.length(), MAX_MESSAGE_CHARACTERS));
+        String advice = code == Code.CREDENTIALS
+                ? " (" + FileFault.quote(url.user()) + " needs SELECT on the whole table, and its password in the file"
+                        + " that " + url.engine().passwordVariable + " names)"
+                : "";
+        return new InputException(code, url.place() + ": " + cause + advice);
+    }
+}
