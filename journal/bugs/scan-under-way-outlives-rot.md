@@ -6,10 +6,10 @@
 
 **Cause.** A finding made a job forget only the scans that the ledger had at that moment.
 
-**Fix.** A finding also overtakes the overlapping scans that are under way, and recalls those that wait for their entry. An overtaken scan runs again under a random id. While a job is in doubt, its archive scans have other task ids, so that no earlier task can answer them after a fail-over.
+**Fix.** A finding also overtakes the overlapping scans that are under way, and recalls those that wait for their entry. An overtaken scan runs again under a random id. After each finding, a job's archive scans have other task ids, so that no earlier task can answer them after a fail-over.
 
 Two simpler cures lost. Repeating every scan that began before any finding would repeat most of a first run, which finds damage all the time. Putting the findings' spans into the ids of kept scans would keep those spans in the ledger for good.
 
-**Cost.** A chunk that overlaps another job's finding may be read once more. After a fail-over, a job in doubt may repeat the scans that were under way.
+**Cost.** A chunk that overlaps another job's finding may be read once more. After a fail-over, a job repeats the scans that had been under way since before its last finding.
 
 **Test.** `SharedFindingsTest.aScanFromBeforeAFindingEndsNoDoubt`.

@@ -112,6 +112,7 @@ public final class Findings {
         boolean anyScan = !told.chunk().cameFromListing()
                 || !told.revision().equals(session.revision)
                 || session.scans.scanned(told.chunk()) != null;
+        session.scans.noteFault(told.chunk());
         return report(told.chunk(), told.finding(), anyScan);
     }
 

@@ -72,6 +72,9 @@ public final class ScanCache {
         final Chunk chunk;
         boolean overtaken;
 
+        /** Whether one of its own attempts has met a bad file, which another may have read earlier. */
+        boolean faulted;
+
         Flight(String taskId, Chunk chunk) {
             this.taskId = taskId;
             this.chunk = chunk;
@@ -177,7 +180,7 @@ public final class ScanCache {
     /** A task from before a finding may still report, even to a later leader, so those after it have other ids. */
     private String taskId(String id, Chunk chunk) {
         JobState now = chunk.owner() == FileRole.ARCHIVE ? session.ledger.find(session.job.name()) : null;
-        return now == null || now.doubt() == null ? id : Json.sha256(id, now.doubts());
+        return now == null || now.doubts() == 0 ? id : Json.sha256(id, now.doubts());
     }
 
     /**
@@ -193,9 +196,19 @@ public final class ScanCache {
                 && concerned.test(outcome.scan().chunk()));
     }
 
+    /** Lets no attempt at this chunk's scan pass it, since a worker has just met a bad file there. */
+    public void noteFault(Chunk chunk) {
+        Flight flight = flights.get(id(chunk));
+        if (flight != null && chunk.owner() == FileRole.ARCHIVE) {
+            flight.faulted = true;
+        }
+    }
+
     private void keep(ScanResult.ScanOutcome outcome, EarlierScans.@Nullable Offer offer, Flight flight) {
         // To repeat a failed scan too would let two jobs that meet one bad file overtake each other for ever.
-        if ((flight.overtaken && outcome instanceof ScanResult.Scanned scan && scan.otherContent() == null)
+        if (((flight.overtaken || flight.faulted)
+                        && outcome instanceof ScanResult.Scanned scan
+                        && scan.otherContent() == null)
                 || (offer != null && !offer.stillCovers(outcome.scan()))) {
             throw new Overtaken();
         }
