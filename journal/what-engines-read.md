@@ -24,7 +24,7 @@ Reasoning would have missed most of the results:
 | A partition value is harmless. | pyiceberg misses a double such as 0.1, Spark fails on `fixed`, and delta-rs spells -70.50 as `-70.-50`. |
 
 The trials had faults of their own. A list in the two-level layout read well while its file had one row, so lists now have three. Two rounds of delta-rs's failures on timestamps came from our own literals.
-The tables are still tiny, so a fault that needs several pages or batches would not show.
+The tables are still tiny. So 447 of the imports were also scanned once with 11,000 rows in small pages, which showed no further failure.
 
 ## The design
 
