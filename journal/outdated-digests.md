@@ -34,4 +34,5 @@ The remainder now also remembers its files, by which it is picked once late rows
 
 ## What stays
 
-A shard without a release may gain rows, so a part of the erased rows cannot be told from late ones there. Telling them would need the selector, which is deleted on purpose.
+A shard without a release may gain rows, so its digest does not show a part of the erased rows. If it has gained any, the audit counts those with the verified keys, and fails if they are more than the remainder has.
+That needs the key index, and can miss them beside verified late rows. Telling them always would need the selector, which is deleted on purpose.

@@ -8,6 +8,6 @@
 
 **Fix.** Any shard fails whose last obligation is proved by an outdated digest.
 
-**Cost.** A part of the erased rows still looks like late rows in such a shard.
+**Cost.** One more read, by keys, if such a shard has gained rows. Without its key index, a part of the erased rows still looks like late ones.
 
 **Test.** `OutdatedRowsTest.erasedRowsThatReturnToACheckedShardFailUntilTheyGoOrAreAccepted`.

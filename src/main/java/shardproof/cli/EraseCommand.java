@@ -19,6 +19,7 @@ import shardproof.job.JobFile;
 import shardproof.job.MatchFile;
 import shardproof.job.Selection;
 import shardproof.job.ShardSet;
+import shardproof.row.Column;
 
 @Command(
         description = {
@@ -72,7 +73,7 @@ final class EraseCommand extends ActCommand {
                 : new Selection(
                         lines.columns(),
                         lines.lines(),
-                        before == null ? null : value(before),
+                        before == null ? null : bound(value(before), job),
                         Lists.transform(set, EraseCommand::value));
         var request = new Request.Erase(
                 job,
@@ -112,5 +113,12 @@ final class EraseCommand extends ActCommand {
     private static Selection.Value value(String assignment) {
         List<String> parts = Splitter.on('=').limit(2).splitToList(assignment);
         return new Selection.Value(parts.getFirst(), parts.size() == 1 ? null : parts.getLast());
+    }
+
+    /** It is read as the bound of a range is. One that does not fit the job is left for the request to refuse. */
+    private static Selection.Value bound(Selection.Value given, Job job) {
+        return given.text() == null || !Column.names(job.columns()).contains(given.column())
+                ? given
+                : new Selection.Value(given.column(), JobFile.bound(given.text(), job.typeOf(given.column())));
     }
 }

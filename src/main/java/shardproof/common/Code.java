@@ -74,6 +74,7 @@ public enum Code {
     ERASURE_OPEN("erasure-open"),
     TALLY_NEEDED("tally-needed"),
     JOBS_NEEDED("jobs-needed"),
+    ALREADY_ANSWERED("already-answered"),
 
     /** A refusal that an earlier release recorded, before there were codes. */
     UNSPECIFIED("unspecified");

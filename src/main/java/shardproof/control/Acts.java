@@ -17,6 +17,7 @@ import shardproof.certificate.ActRecord;
 import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.control.erase.EarlierActs;
 import shardproof.control.erase.Erasing;
 import shardproof.control.release.Statements;
 import shardproof.control.runtime.Appender;
@@ -46,8 +47,8 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
         Request.Ending.checkReason(request.reason());
         String id = idOf(name);
         Act earlier = ledger.findAct(id);
-        if (earlier != null) {
-            return completedFuture(recorded(earlier));
+        if (ledger.knowsAct(id)) {
+            return completedFuture(earlier == null ? EarlierActs.ANSWERED : recorded(earlier));
         }
         if (request.ids().stream()
                 .flatMap(each -> Stream.ofNullable(ledger.findAct(each)))

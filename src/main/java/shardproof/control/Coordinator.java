@@ -211,7 +211,7 @@ final class Coordinator implements Service {
     }
 
     private Acts acts() {
-        return new Acts(environment, ledger, log, new Erasing(environment, ledger, drivers), intake.removals());
+        return new Acts(environment, ledger, log, new Erasing(environment, ledger, drivers, alarms), intake.removals());
     }
 
     private CompletableFuture<?> fullList(Caller caller, Request.OfFullList<?> request) {

@@ -3,6 +3,7 @@ package shardproof.control;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import shardproof.control.runtime.Alarms;
@@ -13,6 +14,7 @@ import shardproof.control.service.EvidenceRemoval;
 import shardproof.control.service.ScratchRemoval;
 import shardproof.ledger.Command;
 import shardproof.ledger.Entry;
+import shardproof.ledger.ErasureCommand;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
 import shardproof.log.Log;
@@ -22,6 +24,8 @@ import shardproof.rules.custody.Act;
 record Removals(Environment environment, Ledger ledger, Log log, Alarms alarms) {
     /** Time for workers to hear that a removed job's tasks are dropped, so that they write no more scratch. */
     private static final int DROP_TICKS = 3 * Environment.TICKS_PER_SECOND;
+
+    private static final int SWEEP_TICKS = 10 * Environment.TICKS_PER_SECOND;
 
     /** A repeat succeeds, and leaves alone a job that has taken the name since the {@code request} first came. */
     CompletableFuture<Void> remove(String job, @Nullable Act withdrawal, @Nullable String request) {
@@ -57,18 +61,28 @@ record Removals(Environment environment, Ledger ledger, Log log, Alarms alarms) 
                 .thenCompose(quiet -> Futures.inTurn(ids, this::deleteScratch));
     }
 
-    /** Finishes, in the background, what earlier leaders left. */
+    /** Finishes, in the background, what earlier leaders left, and from then on whatever this one fails to delete. */
     void resume(boolean busy) {
-        ledger.unswept().values().stream().distinct().forEach(job -> {
-            var _ = sweep(job, busy).exceptionally(failure -> {
-                LoggerFactory.getLogger(Removals.class)
-                        .info(
-                                "Some scratch of {} stays: {}",
-                                job,
-                                Futures.cause(failure).getMessage());
-                return null;
-            });
-        });
+        keepSweeping(_ -> true, busy);
+    }
+
+    private void keepSweeping(Predicate<String> owners, boolean busy) {
+        var _ = Futures.each(
+                        ledger.unswept().values().stream()
+                                .distinct()
+                                .filter(owners)
+                                .toList(),
+                        job -> sweep(job, busy).exceptionally(failure -> {
+                            LoggerFactory.getLogger(Removals.class)
+                                    .info(
+                                            "Some scratch of {} stays: {}",
+                                            job,
+                                            Futures.cause(failure).getMessage());
+                            return null;
+                        }))
+                .thenCompose(tried -> alarms.after(SWEEP_TICKS))
+                // An erasure may be about to open with a selector that this leader has staged.
+                .thenRun(() -> keepSweeping(owner -> !owner.equals(ErasureCommand.StageSelector.OWNER), true));
     }
 
     private CompletableFuture<Void> deleteScratch(String id) {

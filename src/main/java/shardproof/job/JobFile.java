@@ -106,7 +106,7 @@ public record JobFile(Job job, byte @Nullable [] map) {
     }
 
     /** As in SQL, a date that bounds a timestamp stands for its midnight. */
-    static String bound(String text, ColumnType type) {
+    public static String bound(String text, ColumnType type) {
         return type.equals(ColumnType.TIMESTAMP) && text.matches("[0-9]{4}-[0-9]{2}-[0-9]{2}")
                 ? text + "T00:00:00Z"
                 : text;

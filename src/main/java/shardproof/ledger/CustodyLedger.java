@@ -1,7 +1,10 @@
 package shardproof.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Sets;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.Job;
+import shardproof.job.Locations;
 import shardproof.reconcile.Offender;
 import shardproof.row.Column;
 import shardproof.rules.Decision;
@@ -26,10 +30,9 @@ import shardproof.rules.custody.Remainder;
 
 /** The part of the {@link Ledger} that spans jobs: it fences decisions about custody, and keeps what forgotten jobs owe. */
 final class CustodyLedger {
-    /** No job has this name, so none's removal sweeps a selector that is about to be used. */
-    private static final String SELECTOR = "a selector";
 
     private final Jobs jobs;
+    private final Set<String> erased;
     private Custody left;
     private Fence fence;
 
@@ -37,17 +40,26 @@ final class CustodyLedger {
      * The form in which a snapshot holds it.
      *
      * @param left the obligations of forgotten jobs that are open, or still cover files
+     * @param erased the top folders of the archives in which forgotten jobs had erased rows
      */
-    record Stored(Custody left, Fence fence) {}
+    record Stored(
+            Custody left,
+            Fence fence,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> erased) {
+        Stored {
+            erased = ImmutableSortedSet.copyOf(Objects.requireNonNullElse(erased, Set.<String>of()));
+        }
+    }
 
     CustodyLedger(Jobs jobs, Stored stored) {
         this.jobs = jobs;
+        erased = new HashSet<>(stored.erased());
         left = stored.left();
         fence = stored.fence();
     }
 
     Stored stored() {
-        return new Stored(left, fence);
+        return new Stored(left, fence, erased);
     }
 
     /** Runs any command, and raises the fence if that has added an obligation or moved a home, even if it is refused. */
@@ -121,6 +133,10 @@ final class CustodyLedger {
         }
         left = lasting.obligations().isEmpty() ? left : left.union(lasting);
         if (version >= Entry.UNMIXED) {
+            if (AdviceRule.hasErased(own)) {
+                erased.add(Locations.topFolder(jobs.get(job).job().archivePath()));
+                own.obligations().forEach(owed -> erased.add(owed.home().folder()));
+            }
             left = left.remembering(Sets.filter(lasting.actIds(), id -> own.erasure(id) == null));
         }
     }
@@ -218,9 +234,10 @@ final class CustodyLedger {
 
     private Outcome erase(ErasureCommand any, int version) {
         switch (any) {
-            case ErasureCommand.StageSelector command -> jobs.unswept.put(command.folder(), SELECTOR);
+            case ErasureCommand.StageSelector command ->
+                jobs.unswept.put(command.folder(), ErasureCommand.StageSelector.OWNER);
             case ErasureCommand.Subtract command -> {
-                return command.obligations() == fence.obligations() ? subtract(command) : Outcome.UNMET;
+                return command.obligations() == fence.obligations() ? subtract(command, version) : Outcome.UNMET;
             }
             case ErasureCommand.FinishErasures command ->
                 jobs.lasting()
@@ -238,7 +255,18 @@ final class CustodyLedger {
         return Outcome.APPLIED;
     }
 
-    private Outcome subtract(ErasureCommand.Subtract command) {
+    private Outcome subtract(ErasureCommand.Subtract command, int version) {
+        if (version >= Entry.UNMIXED) {
+            for (JobLedger erasing : jobs.lasting()
+                    .filter(job -> command.jobs().contains(job.job().name()))
+                    .toList()) {
+                String folder = Locations.topFolder(erasing.job().archivePath());
+                jobs.lasting()
+                        .filter(job -> Locations.overlap(
+                                folder, Locations.topFolder(job.job().archivePath())))
+                        .forEach(job -> job.advice.noteErasure());
+            }
+        }
         Stream.ofNullable(command.opened())
                 .forEach(erasure -> jobs.unswept.remove(erasure.selector().folder()));
         jobs.lasting().forEach(job -> job.custody.subtract(command));

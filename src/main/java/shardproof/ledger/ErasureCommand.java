@@ -16,7 +16,10 @@ import shardproof.rules.custody.Heir;
 public sealed interface ErasureCommand extends CustodyCommand {
     /** Records a folder of scratch that is about to get a selector. It is deleted unless an erasure opens with it. */
     @JsonTypeName("StageSelector")
-    record StageSelector(String folder) implements ErasureCommand {}
+    record StageSelector(String folder) implements ErasureCommand {
+        /** No job has this name, so none's removal sweeps a selector that is about to be used. */
+        public static final String OWNER = "a selector";
+    }
 
     /**
      * Adds remainders. It records nothing if {@link Fence#obligations} is no longer {@code obligations}.

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.reconcile.Offender;
 import shardproof.rules.Decision;
+import shardproof.rules.custody.AdviceRule;
 
 /** Why a job's lists of keys must say to keep rows, where no obligation tells. {@link JobState} explains the fields. */
 final class KeepAdvice {
@@ -57,6 +58,11 @@ final class KeepAdvice {
                 + " has let a source go, and no manifest showed whether this archive is a copy of its own";
         keepExtraRows(why);
         keepOtherRows(why);
+    }
+
+    void noteErasure() {
+        Stream.of(Offender.Kind.MISSING, Offender.Kind.ALTERED)
+                .forEach(kind -> shards.advise(kind, "an erasure came after this list", AdviceRule.ERASED));
     }
 
     void noteMovedRows() {

@@ -179,6 +179,11 @@ public final class Ledger implements Machine {
         return custodies().stream().anyMatch(custody -> custody.actIds().contains(id));
     }
 
+    /** The top folders of the archives in which forgotten jobs had erased rows. */
+    public synchronized Set<String> erasedByForgottenJobs() {
+        return held.custody().erased();
+    }
+
     /** Those that the job keeps. */
     public OpenErasures openErasures(JobState job) {
         return OpenErasures.of(job.custody());

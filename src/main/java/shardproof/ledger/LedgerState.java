@@ -68,7 +68,7 @@ final class LedgerState {
             return custody.stored();
         }
         List<Job> kept = jobs.all().stream().map(JobLedger::job).toList();
-        return new CustodyLedger.Stored(ForgottenSources.custody(bequeathed, kept), Fence.START);
+        return new CustodyLedger.Stored(ForgottenSources.custody(bequeathed, kept), Fence.START, Set.of());
     }
 
     Outcome deliver(Entry entry) {

@@ -30,6 +30,21 @@ class EraseCommandTest {
     }
 
     @Test
+    void aDateBoundsATimestampAtItsMidnight() {
+        assertThat(erase("--before", "created_at=2100-01-01", "--dry-run")
+                        .expect(0)
+                        .json()
+                        .required("rows")
+                        .asLong())
+                .isPositive()
+                .isEqualTo(erase("--before", "created_at=2100-01-01T00:00:00Z", "--dry-run")
+                        .expect(0)
+                        .json()
+                        .required("rows")
+                        .asLong());
+    }
+
+    @Test
     void anErasureLeavesASignedRecordThatNamesNoTenant() throws Exception {
         String tenant = query("SELECT min(workspace) FROM archive");
         Path match = Files.writeString(root.resolve("left.csv"), "\ufeffWorkspace_ID;\r\n" + tenant + ";\r\n;\r\n");

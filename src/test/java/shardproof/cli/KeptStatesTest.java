@@ -38,8 +38,11 @@ class KeptStatesTest {
 
     @BeforeEach
     void unpack() throws IOException {
-        try (FileSystem zip =
-                        FileSystems.newFileSystem(Path.of("src/test/resources/launcher-format-" + format + ".zip"));
+        unpack("launcher-format-" + format + ".zip", root);
+    }
+
+    static void unpack(String resource, Path root) throws IOException {
+        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources", resource));
                 Stream<Path> files = Files.walk(zip.getPath(""))) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
                 MoreFiles.createParentDirectories(root.resolve(file.toString()));

@@ -167,6 +167,18 @@ class AcceptedLossTest extends OnErasures {
         assertThat(audit().lastAudit().passed()).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void evenIfATopUpWasReleasedToo(int restored) throws Exception {
+        site.verifyAndRelease();
+        writeLate(0, 9);
+        releaseAndAcceptALoss();
+        site.write(archive(3), Row.range(3, 1, restored));
+        accept(false);
+        assertThat(site.verify().shards()).allMatch(shard -> shard.verdict() == Verdict.VERIFIED);
+        assertThat(site.release(0, null).code()).isEqualTo(restored == 3 ? null : Code.RELEASED_ROWS_AT_RISK);
+    }
+
     @Test
     void surplusRowsAreAcceptedBesideTheSource() throws Exception {
         site.verifyAndRelease();

@@ -3,10 +3,13 @@ package shardproof.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.Statistics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,8 +21,14 @@ import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
+import shardproof.job.Job;
 import shardproof.job.Selection;
+import shardproof.job.SideSettings;
+import shardproof.ledger.Command;
 import shardproof.reconcile.Verdict;
+import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Obligation;
+import shardproof.task.JobContext;
 
 /** An erasure frees rows only in the jobs that read its files or were named, and each of those reads the selection as it reads its rows. */
 class ErasureJobsTest extends OnErasures {
@@ -155,6 +164,91 @@ class ErasureJobsTest extends OnErasures {
     }
 
     @Test
+    void twoTablesThatWereReleasedIntoSiblingFoldersStayApart() throws Exception {
+        for (int number : List.of(2, 1)) {
+            new Wave(number, "old-WAVE/", "micros", "created").release();
+            var moved = new Wave(number, "lake/{*}/table=WAVE/", "millis", "created");
+            moved.keepFrom(0);
+            site.verifyAs(moved.job().replace("wave-", "migration-").replace("export-", "old-"));
+            site.delete(site.deletable(0).getFirst());
+        }
+        assertThat(recorded(askAmong(BEFORE_2020, "migration-1")).obligations()).hasSize(2);
+        for (int number : List.of(1, 2)) {
+            new Wave(number, "lake/{*}/table=WAVE/", "millis", "created").keepFrom(1);
+            site.write("job.yaml", new Wave(number, "old-WAVE/", "micros", "created").job());
+            assertThat(audit().shards().getFirst().verdict())
+                    .isEqualTo(number == 1 ? Verdict.VERIFIED : Verdict.MISMATCH);
+        }
+    }
+
+    @Test
+    void aRowThatTwoPatternsReachCountsOnce() throws Exception {
+        Wave narrow = new Wave(1, "lake/{*}/year=1/month=1/", "micros", "created").release();
+        narrow.write();
+        String wide = narrow.job().replace("wave-1", "wide").replace("month=1", "month={*}");
+        site.verifyAs(wide);
+        site.deletable(0);
+        ActRecord act = erase(BEFORE_2020);
+        assertThat(Arrays.asList(act.rows(), act.exact(), act.jobs()))
+                .containsExactly(1L, null, List.of("wide", "wave-1"));
+        narrow.keepFrom(1);
+        passes(0);
+    }
+
+    @Test
+    void aVerifyBeforeTheOldFilesAreDeletedMovesNoHomeBack() throws Exception {
+        List<String> released = releaseInto("workspace", "body");
+        site.verifyAs(Site.JOB);
+        for (String file : released) {
+            site.delete(file);
+        }
+        assertThat(ask(null, true, false, 0).code()).isEqualTo(Code.ARCHIVE_ABSENT);
+        passes();
+    }
+
+    @Test
+    void butOneAfterTheRowsWereCopiedBackDoes() throws Exception {
+        migrate("workspace", "body");
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            site.write(Site.archive(workspace) + "-back", Row.all(workspace).reversed());
+        }
+        site.delete("new");
+        site.verifyAs(Site.JOB);
+        passes();
+    }
+
+    @Test
+    void aTrialThatAnEarlierVersionHasForgottenBlocksNothing() throws Exception {
+        releaseAll();
+        Obligation real = ledger().state("notes").custody().open().getFirst();
+        var trial = new Obligation(
+                "1".repeat(32),
+                Obligation.Kind.CERTIFICATE,
+                "trial",
+                0,
+                real.terms(),
+                "",
+                null,
+                1,
+                real.home(),
+                null,
+                null,
+                null,
+                null,
+                Obligation.State.PROVED);
+        Job elsewhere =
+                site.job().withName("trial").withArchive(site.path("elsewhere") + "/", false, null, SideSettings.NONE);
+        site.append(new Command.Restore(
+                new JobContext(
+                        "2".repeat(32), elsewhere, real.hashKey(), real.terms().slots()),
+                Map.of(),
+                false,
+                new Command.Stamp("ana", "2027-01-05T10:00:00Z"),
+                Custody.of(List.of(trial), List.of())));
+        assertThat(erase(tenants(3)).rows()).isEqualTo(3);
+    }
+
+    @Test
     void aBundleFollowsOnlyAMoveByARelease() throws Exception {
         var auditor = new Auditor(site);
         migrate("workspace", "body");
@@ -181,6 +275,14 @@ class ErasureJobsTest extends OnErasures {
                         TestColumn.longs("id", 1L, 2L, 3L),
                         TestColumn.ints("since", -Integer.MAX_VALUE, 17_000, 20_000)
                                 .as(ConvertedType.DATE))
+                .editFooter(footer -> footer.row_groups
+                        .getFirst()
+                        .columns
+                        .getLast()
+                        .meta_data
+                        .setStatistics(new Statistics()
+                                .setMin(littleEndian(-Integer.MAX_VALUE))
+                                .setMax(littleEndian(20_000))))
                 .bytes();
         site.write("in/part.parquet", file);
         site.write("out/part.parquet", file);
@@ -197,8 +299,18 @@ class ErasureJobsTest extends OnErasures {
                 .isEqualTo(2);
     }
 
-    /** Releases the site's archive into another, under a job with these names for two of its columns. */
+    private static byte[] littleEndian(int value) {
+        return Ints.toByteArray(Integer.reverseBytes(value));
+    }
+
     private void migrate(String workspace, String body) throws IOException {
+        for (String file : releaseInto(workspace, body)) {
+            site.delete(file);
+        }
+    }
+
+    /** Releases the site's archive into another, under a job with these names for two of its columns. */
+    private List<String> releaseInto(String workspace, String body) throws IOException {
         releaseAll();
         copy(body);
         site.write("job.yaml", """
@@ -210,9 +322,7 @@ class ErasureJobsTest extends OnErasures {
                 archive: {path: 'new/{WS}/'}
                 """.replace("WS", workspace).replace("BODY", body));
         site.verify();
-        for (String file : site.deletable(0)) {
-            site.delete(file);
-        }
+        return site.deletable(0);
     }
 
     private void copy(String body) throws IOException {

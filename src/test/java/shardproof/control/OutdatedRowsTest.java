@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.common.KnownBug;
 import shardproof.reconcile.Verdict;
 
 /** No archive from before an act passes after it, and no sound flow is lost by that. */
@@ -85,11 +86,12 @@ class OutdatedRowsTest extends OnErasures {
         site.delete(archive(3));
         accept(false);
         passes();
-        site.write(archive(3), Row.range(3, 1, 2));
+        site.write(archive(3) + "-back", Row.range(3, 1, 2));
         accept(false);
         site.write(archive(0) + "-4", Row.range(0, 4, 4));
         passes();
-        site.delete(archive(3));
+        site.delete(archive(0) + "-4");
+        site.delete(archive(3) + "-back");
         fails();
     }
 
@@ -125,6 +127,38 @@ class OutdatedRowsTest extends OnErasures {
         releaseAll();
         site.delete(archive(3));
         assertThat(damaged()).noneMatch(tenant -> tenant.startsWith("0 "));
+    }
+
+    @Test
+    @KnownBug("a loss before the first audit can be accepted only for a whole shard")
+    void aTenantIsAcceptedWithoutAnEarlierAudit() throws Exception {
+        releaseAll();
+        site.delete(archive(3));
+        assertThat(ask(tenants(3), true, false).code()).isNull();
+    }
+
+    @Test
+    void someErasedRowsOfACheckedShardAreToldFromLateOnes() throws Exception {
+        check();
+        erase(tenants(3));
+        site.delete(archive(3));
+        passes();
+        site.write(archive(3) + "-late", Row.range(3, 4, 5));
+        passes();
+        site.write(archive(3) + "-back", Row.range(3, 1, 2));
+        fails();
+    }
+
+    @Test
+    @KnownBug("without its key index, a shard that has no release takes some erased rows for late ones")
+    void evenAfterScratchIsLost() throws Exception {
+        check();
+        erase(tenants(3));
+        site.delete(archive(3));
+        audit();
+        site.delete("state/work/scratch");
+        site.write(archive(3) + "-back", Row.range(3, 1, 2));
+        fails();
     }
 
     private void check() throws IOException {

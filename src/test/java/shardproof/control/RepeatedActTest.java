@@ -3,19 +3,24 @@ package shardproof.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Api;
 import shardproof.api.Caller;
 import shardproof.api.JobStatus;
+import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.certificate.ActRecord;
+import shardproof.common.Code;
 import shardproof.job.Selection;
 import shardproof.worker.Worker;
 
@@ -76,5 +81,79 @@ class RepeatedActTest extends OnErasures {
         } finally {
             leader.close();
         }
+    }
+
+    @Test
+    void aKeyFindsItsActAfterThatHasBeenShelved() throws Exception {
+        releaseAll();
+        passes();
+        site.write(archive(0), Row.range(0, 1, 2));
+        gone(0);
+        site.write(archive(3), Row.range(3, 1, 2));
+        var request = named(tenants(3), true);
+        Reply.Acted first = site.call(request);
+        for (int day = 0; day < 34; day++) {
+            gone(0);
+        }
+        assertThat(ledger().findAct(first.act().id())).isNull();
+        site.delete(archive(3));
+        assertThat(site.call(request)).isEqualTo(first);
+        site.delete("state/work/evidence");
+        assertThat(site.call(request).code()).isEqualTo(Code.ALREADY_ANSWERED);
+        assertThat(audit().lastAudit().passed()).isFalse();
+    }
+
+    @Test
+    void aKeyThatGotAnOpenErasureOpensNoneAfterItsWithdrawal() throws Exception {
+        releaseAll();
+        ActRecord first = erase(tenants(3));
+        var request = named(tenants(3), false);
+        assertThat(List.of(site.call(request), site.call(request)))
+                .map(Reply.Acted::act)
+                .containsOnly(first);
+        recorded(withdraw(first));
+        assertThat(site.call(request).code()).isEqualTo(Code.ALREADY_ANSWERED);
+        passes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"withdraw", "retire", "erase"})
+    void aKeyOutlivesItsJob(String act) throws Exception {
+        Request<Reply.Acted> request = switch (act) {
+            case "withdraw" ->
+                new Request.Named<>("ticket", new Request.Withdraw("notes", List.of(0), List.of(), "a trial", false));
+            case "retire" ->
+                new Request.Named<>("ticket", new Request.Retire("notes", List.of(0), List.of(), "a trial", false));
+            default -> named(tenants(3), false);
+        };
+        site.verify();
+        site.certificate(0);
+        recorded(site.call(request));
+        site.call(new Request.Forget("notes"));
+        site.verify();
+        site.certificate(0);
+        site.call(request);
+        site.delete(archive(3));
+        assertThat(new Auditor(site).findings()).containsExactly("0 unaccounted");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Tag("slow")
+    void aSelectorThatCannotBeDeletedAtOnceGoesLater(boolean dryRun) throws Exception {
+        releaseAll();
+        Selection rows = matching("body", "body 3/2");
+        site.store.always(WatchedStore.Moment.BEFORE_DELETE, "/scratch/", () -> {
+            throw new IOException("no answer");
+        });
+        var _ = dryRun ? ask(rows, false, true) : withdraw(erase(rows));
+        Path selector = holding("body 3/2").getFirst();
+        site.store.behave();
+        Site.await(() -> !Files.exists(selector));
+    }
+
+    private Request<Reply.Acted> named(Selection rows, boolean gone) {
+        return new Request.Named<>(
+                "ticket", new Request.Erase(site.job(), "a request", rows, gone, List.of(), false, Map.of()));
     }
 }

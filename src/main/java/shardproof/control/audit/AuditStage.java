@@ -224,7 +224,7 @@ public final class AuditStage {
         return AuditRule.decide(
                 last.rows(shard),
                 new AuditRule.Facts(
-                        unaccounted,
+                        unaccounted != null ? unaccounted : last.doubt(shard),
                         last.expiring(shard),
                         Lifetime.audited(session.job, custody, shard).until(),
                         objection(shard, last)));

@@ -7,13 +7,16 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
+import shardproof.control.erase.EarlierActs;
 import shardproof.control.erase.TenantAudit;
 import shardproof.control.listing.LiveArchive;
 import shardproof.control.proof.ArchiveProofs;
@@ -28,6 +31,7 @@ import shardproof.job.FileRole;
 import shardproof.rules.Judge;
 import shardproof.rules.ReleaseRule;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.DoubtfulAct;
 import shardproof.rules.custody.OwedRows;
 import shardproof.rules.custody.Proofs;
 import shardproof.task.Result;
@@ -39,6 +43,7 @@ final class Examination {
     private final Map<Integer, ArchiveProofs.Found> found;
     private final Map<Integer, ReleaseRule.Expiring> expiring = new HashMap<>();
     private final Map<Integer, Refusal> aliases = new HashMap<>();
+    private List<DoubtfulAct> doubtful = List.of();
     private @Nullable String untold;
     private TenantAudit tenants = TenantAudit.NONE;
 
@@ -69,6 +74,9 @@ final class Examination {
                                     .map(ArchiveProofs.Found::rows)
                                     .toList()))
                     .thenAccept(counted -> examined.tenants = counted)
+                    .thenCompose(
+                            done -> sides.failures().watch(EarlierActs.doubtful(sides.session(), examined.custody())))
+                    .thenAccept(acts -> examined.doubtful = acts)
                     .thenApply(done -> examined);
         });
     }
@@ -103,9 +111,25 @@ final class Examination {
         return all.isEmpty() ? null : Judge.summary(all);
     }
 
+    /** Why the shard may owe more than its records say. */
+    @Nullable
+    Refusal doubt(int shard) {
+        return doubtful.stream()
+                .filter(act -> act.failsAudit() && act.concerns(shard))
+                .map(DoubtfulAct::refusal)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Of daily erasures that are all in the same doubt, it names the first. */
     Stream<String> warnings() {
-        return Stream.ofNullable(untold)
-                .map(cause -> "The audit could not find out whether the archive will expire: " + cause);
+        Set<List<?>> named = new HashSet<>();
+        return Stream.concat(
+                Stream.ofNullable(untold)
+                        .map(cause -> "The audit could not find out whether the archive will expire: " + cause),
+                doubtful.stream()
+                        .filter(act -> !act.failsAudit() && named.add(List.of(act.why(), act.obligations())))
+                        .map(act -> "Note that " + act.refusal().reason() + "."));
     }
 
     /** What the ledger learns if this is the job's own archive. An audit moves no home. */

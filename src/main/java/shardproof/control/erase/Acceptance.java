@@ -7,8 +7,10 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Streams;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,7 @@ import shardproof.rules.Decision;
 import shardproof.rules.Placing;
 import shardproof.rules.Terms;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.DoubtfulAct;
 import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.GoneRule;
 import shardproof.rules.custody.Heir;
@@ -57,14 +60,18 @@ final class Acceptance {
     private final Tallies tallies;
     private final MovedTenants moved;
     private final Map<List<?>, Heir> remainders = new LinkedHashMap<>();
+    /** The ids of the obligations that a {@link DoubtfulAct} has reduced. Only whole shards settle that. */
+    private final Set<String> doubted = new HashSet<>();
+
     /** By shard, the most rows that one record has lost. */
     private final Map<Integer, Long> missing = new HashMap<>();
 
     /** The named tenants that some terms give to a shard, and the tallies under those terms with their records. */
     private record Named(int shard, Terms terms, List<String> tenants, Map<String, Provable> tallies) {}
 
-    private Acceptance(ScannedArchive scanned, Subtraction total, MovedTenants moved) {
+    private Acceptance(ScannedArchive scanned, Subtraction total, MovedTenants moved, List<DoubtfulAct> doubtful) {
         this.moved = moved;
+        doubtful.forEach(act -> act.obligations().forEach(owed -> doubted.add(owed.id())));
         this.scanned = scanned;
         this.total = total;
         custody = scanned.open().custody();
@@ -78,7 +85,9 @@ final class Acceptance {
         var evidence = new EvidenceStore(session.environment.store(), session.environment.workFolder());
         return session.offLoop(
                         () -> new MovedTenants(session.job, scanned.open().custody(), evidence))
-                .thenApply(moved -> new Acceptance(scanned, total, moved));
+                .thenCombine(
+                        EarlierActs.doubtful(session, scanned.open().custody()),
+                        (moved, doubtful) -> new Acceptance(scanned, total, moved, doubtful));
     }
 
     CompletableFuture<Void> ofShards(List<Integer> shards) {
@@ -94,6 +103,7 @@ final class Acceptance {
 
     /** All other tenants stay owed as the closest tally has them. */
     CompletableFuture<Void> ofTenants(List<String> tenants) {
+        doubted.clear();
         return scanned.session()
                 .offLoop(() -> namedIn(tenants))
                 .thenCompose(named ->
@@ -213,7 +223,10 @@ final class Acceptance {
     private Stream<Obligation> mayHaveLostRows(OwedRows found) {
         Set<String> erasing =
                 custody.forebears(heir -> !Remainder.of(heir).erasures().isEmpty());
-        return found.open().stream().filter(owed -> !found.proved().contains(owed.id()) || erasing.contains(owed.id()));
+        return found.open().stream()
+                .filter(owed -> !found.proved().contains(owed.id())
+                        || erasing.contains(owed.id())
+                        || doubted.contains(owed.id()));
     }
 
     /** Surplus rows fail no obligation, and go to the shard's last release. Without one, they matter only if they may be lost rows that are back. */
@@ -226,8 +239,10 @@ final class Acceptance {
         boolean mayBeMended = found.whole() == null
                 && found.archiveRows() != null
                 && custody.lineage(last).stream().anyMatch(TopUpRule::wasAccepted);
-        return Stream.concat(
-                        found.unproved().stream(), Stream.of(last).filter(_ -> found.hasOtherRows() || mayBeMended))
+        return Streams.concat(
+                        found.unproved().stream(),
+                        found.open().stream().filter(owed -> doubted.contains(owed.id())),
+                        Stream.of(last).filter(_ -> found.hasOtherRows() || mayBeMended))
                 .distinct();
     }
 

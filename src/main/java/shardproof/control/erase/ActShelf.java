@@ -17,6 +17,7 @@ import shardproof.ledger.ErasureCommand;
 import shardproof.ledger.JobState;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.DoubtfulAct;
 import shardproof.workstore.EvidenceStore;
 
 /** Moves the acts of closed erasures to the evidence, so that daily erasures do not fill the ledger. */
@@ -34,7 +35,11 @@ record ActShelf(Session session) {
         Custody custody = job.custody();
         // The gate needs the first act that states each obligation's loss.
         Set<String> losing = new HashSet<>();
+        // It needs the doubtful acts as well.
+        Set<String> doubtful = Set.copyOf(Lists.transform(
+                DoubtfulAct.among(Statements.erasures(custody), custody, session.ledger.custodies()), DoubtfulAct::id));
         List<Act> closed = custody.acts().stream()
+                .filter(act -> !doubtful.contains(act.id()))
                 .filter(act -> act.type() == Act.Type.ERASE
                         && session.ledger.custodies().stream().allMatch(any -> any.erasure(act.id()) == null))
                 .filter(act -> !losing.addAll(Statements.record(act).unproved()))

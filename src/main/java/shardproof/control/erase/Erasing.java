@@ -1,6 +1,7 @@
 package shardproof.control.erase;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
@@ -27,6 +28,7 @@ import shardproof.control.listing.LiveArchive;
 import shardproof.control.proof.ScannedArchive;
 import shardproof.control.release.ArchiveFolder;
 import shardproof.control.release.Statements;
+import shardproof.control.runtime.Alarms;
 import shardproof.control.runtime.Environment;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
@@ -55,20 +57,25 @@ import shardproof.task.StoredSelector;
  * Serves {@code erase}. Each job that shares the archive looks for its own obligations, since only its scans know which
  * files have changed. One entry then records the remainders of all. Used only on the leader's loop.
  */
-public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns) {
+public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns, Alarms alarms) {
     /** An erasure starts again if a file changes, a work object is lost or an obligation arrives under it. */
     private static final int MAX_ATTEMPTS = 8;
 
+    private static final int SWEEP_TICKS = 10 * Environment.TICKS_PER_SECOND;
+
     /** Records the erasure under this id. The request's job must be kept. */
     public CompletableFuture<Reply.Acted> erase(Caller caller, Request.Erase request, String id) {
+        return attempt(caller, request, id, 1);
+    }
+
+    private @Nullable Refusal refusalOfJobFile(Request.Erase request) {
         JobState kept = ledger.state(request.job().name());
-        Refusal refusal = AuditTerms.answers(kept.job(), request.job(), List.of())
+        return AuditTerms.answers(kept.job(), request.job(), List.of())
                 ? new PlaceRule(kept.job(), kept.pins())
                         .refusal(Map.of("the client", request.places()), PlaceRule.Folder::isArchive)
                 : new Refusal(
                         Code.OTHER_JOB,
                         "the job file has another archive or other terms than the job that was verified; verify with it first");
-        return refusal != null ? completedFuture(Reply.Acted.refused(refusal)) : attempt(caller, request, id, 1);
     }
 
     /** Has each job with an open erasure make the remainders that it lacks, as after the withdrawal of another. */
@@ -87,9 +94,16 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
 
     private CompletableFuture<Reply.Acted> attempt(Caller caller, Request.Erase request, String id, int attempt) {
 
-        Act earlier = ledger.findAct(id);
-        if (earlier != null) {
-            return completedFuture(Statements.sign(Statements.signingKey(ledger), earlier));
+        return new EarlierActs(environment, ledger)
+                .answer(id, request.job().name())
+                .thenCompose(earlier -> earlier.map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> attemptAnew(caller, request, id, attempt)));
+    }
+
+    private CompletableFuture<Reply.Acted> attemptAnew(Caller caller, Request.Erase request, String id, int attempt) {
+        Refusal otherJob = refusalOfJobFile(request);
+        if (otherJob != null) {
+            return completedFuture(Reply.Acted.refused(otherJob));
         }
         if (attempt > MAX_ATTEMPTS) {
             throw new UnavailableException(
@@ -111,10 +125,19 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
                 .exceptionally(Erasing::answerTo);
         // An entry of unknown fate may yet open the erasure, so its selector is left to the next leader.
         return answer.handle((_, failure) -> failure != null && total.submitted)
-                .thenCompose(unknown -> unknown ? Futures.done() : log.sweep(folder))
+                .thenCompose(unknown -> unknown ? Futures.done() : sweep(log, folder))
                 .thenCompose(swept -> answer)
                 .thenCompose(acted -> acted.map(CompletableFuture::completedFuture)
                         .orElseGet(() -> attempt(caller, request, id, attempt + 1)));
+    }
+
+    /** Completes after the first try. Nothing else knows that no erasure will open with this selector, so it keeps trying. */
+    private CompletableFuture<Void> sweep(ErasureLog log, String folder) {
+        return log.sweep(folder).thenRun(() -> {
+            if (ledger.unswept().containsKey(folder)) {
+                var _ = alarms.after(SWEEP_TICKS).thenCompose(due -> sweep(log, folder));
+            }
+        });
     }
 
     /** Why no archive need be looked at. {@code jobs} is null under {@code --gone}. */
@@ -195,21 +218,28 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
         return look.exceptionallyCompose(failure -> answerTo(failure).isPresent() ? instead.get() : look);
     }
 
-    /** Empty if the obligations have changed meanwhile, or a repeat of the request has been recorded. */
+    /** Empty if the jobs or their obligations have changed meanwhile, or a repeat of the request has been recorded. */
     private CompletableFuture<Optional<Reply.Acted>> record(
             Caller caller, Request.Erase request, String id, @Nullable StoredSelector stored, Subtraction total) {
-        if (ledger.findAct(id) != null) {
+        if (ledger.knowsAct(id)
+                || (stored != null
+                        && !ErasureJobs.of(ledger, request, "").names().equals(total.jobs))) {
             return completedFuture(Optional.empty());
         }
         Act repeated = repeatedBy(total);
+        String job = request.job().name();
+        Session session = turns.session(job);
         if (repeated != null) {
-            return completedFuture(Optional.of(Statements.sign(Statements.signingKey(ledger), repeated)));
+            return new ErasureLog(session)
+                    .noteAnswer(id)
+                    .thenApply(noted -> Optional.of(Statements.sign(Statements.signingKey(ledger), repeated)));
+        }
+        if (ledger.answerTo(id) != null) {
+            return completedFuture(Optional.of(EarlierActs.ANSWERED));
         }
         if (!total.refusals.isEmpty()) {
             return completedFuture(Optional.of(Reply.Acted.refused(total.refusals.getFirst())));
         }
-        String job = request.job().name();
-        Session session = turns.session(job);
         Command.Stamp stamp = environment.stamp(caller.name());
 
         SelectedCount count = SelectedCount.of(total.counts);
@@ -249,7 +279,9 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
                 .thenCompose(recorded -> recorded
                         ? evidence.note()
                                 .thenCompose(noted -> new ActShelf(session).tidy())
-                                .thenApply(tidied -> Optional.of(Statements.sign(Statements.signingKey(ledger), act)))
+                                // A repeat of the request may have come first, and then this entry has changed nothing.
+                                .thenApply(tidied -> Optional.of(Statements.sign(
+                                        Statements.signingKey(ledger), requireNonNullElse(ledger.findAct(id), act))))
                         : completedFuture(Optional.empty()));
     }
 

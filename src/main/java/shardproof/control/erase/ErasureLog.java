@@ -23,6 +23,7 @@ import shardproof.ledger.Command;
 import shardproof.ledger.Entry;
 import shardproof.ledger.ErasureCommand;
 import shardproof.ledger.Outcome;
+import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Erasure;
 import shardproof.store.Store;
 import shardproof.task.StoredSelector;
@@ -46,7 +47,8 @@ record ErasureLog(Session session) {
 
     /** Completes with false, and records nothing, if the obligations have changed meanwhile. */
     CompletableFuture<Boolean> subtract(ErasureCommand.Subtract command, Map<String, String> tallies) {
-        return append(command)
+        Act act = command.act();
+        return append(Entry.of(command).answering(act == null ? null : act.id()))
                 .thenCompose(
                         outcome -> outcome.applied() ? keep(tallies).thenApply(kept -> true) : completedFuture(false));
     }
@@ -105,8 +107,17 @@ record ErasureLog(Session session) {
                         .thenRun(() -> {});
     }
 
+    /** Has the ledger remember a request that an earlier act has answered. Cancelling no job changes nothing else. */
+    CompletableFuture<?> noteAnswer(String id) {
+        return append(Entry.of(new Command.Cancel(List.of(), "")).answering(id));
+    }
+
     CompletableFuture<Outcome> append(Command command) {
-        return new Appender(session.environment, session.log).append(Entry.of(command));
+        return append(Entry.of(command));
+    }
+
+    private CompletableFuture<Outcome> append(Entry entry) {
+        return new Appender(session.environment, session.log).append(entry);
     }
 
     /** Nothing can make a selector again, so unlike other scratch it is synced. */

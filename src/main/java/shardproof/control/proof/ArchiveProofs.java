@@ -26,6 +26,7 @@ import shardproof.rules.Decision;
 import shardproof.rules.Placing;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.GoneRule;
+import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
@@ -33,6 +34,7 @@ import shardproof.rules.custody.OwedRows;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Proofs;
 import shardproof.rules.custody.Provable;
+import shardproof.rules.custody.Remainder;
 import shardproof.rules.custody.SurplusRule;
 import shardproof.task.ManifestTask;
 
@@ -177,7 +179,10 @@ public final class ArchiveProofs {
                                 }
                             });
                 })
-                .thenCompose(done -> {
+                .thenCompose(done -> whole != null || isReleased(shard) || open.isEmpty()
+                        ? completedFuture(false)
+                        : hasOutdatedRows(owed.proofOf(open.getLast().id())))
+                .thenCompose(outdated -> {
                     Comparison comparison = compared.get(shard);
                     Long rows = comparison == null ? null : comparison.archive().count();
                     return explained(new OwedRows(
@@ -191,13 +196,7 @@ public final class ArchiveProofs {
                             whole != null
                                     && whole.pick() != null
                                     && !whole.pick().erased().isEmpty(),
-                            whole == null
-                                    && !isReleased(shard)
-                                    && open.reversed().stream()
-                                            .limit(1)
-                                            .flatMap(last -> Stream.ofNullable(owed.proofOf(last.id())))
-                                            .anyMatch(proof -> proof.way() != Prover.Way.UNCHANGED_FILES
-                                                    && isOutdated(proof.by()))));
+                            outdated));
                 })
                 .thenApply(this::withRepairAdvice)
                 .thenApply(rows -> new Found(
@@ -276,8 +275,33 @@ public final class ArchiveProofs {
         return record.home().path().equals(job.job().archivePath());
     }
 
+    /** A shard without a release may gain rows, but not those of its verified keys that an act has taken away. */
+    private CompletableFuture<Boolean> hasOutdatedRows(Prover.@Nullable Proof proof) {
+        if (proof == null) {
+            return completedFuture(false);
+        }
+        if (proof.way() != Prover.Way.UNCHANGED_FILES && isOutdated(proof.by())) {
+            return completedFuture(true);
+        }
+        if (!(proof.by() instanceof Heir left)
+                || !Remainder.isFinal(left)
+                || !left.isReadAs(job.terms(), job.context().hashKey())) {
+            return completedFuture(false);
+        }
+        return left.of().stream()
+                .flatMap(id -> Stream.ofNullable(custody.provable(id)))
+                .filter(this::isOutdated)
+                .flatMap(before -> Stream.ofNullable(before.basis()))
+                .flatMap(basis -> Stream.ofNullable(basis.keys()))
+                .findFirst()
+                .map(keys -> new ErasedRows(sides, archive, erasures)
+                        .withKeys(left, keys)
+                        .thenApply(rows -> rows.count() > left.digest().count()))
+                .orElseGet(() -> completedFuture(false));
+    }
+
     private boolean isOutdated(Provable record) {
-        return new SurplusRule(custody).isOutdated(record) && !ErasedRows.isVerifiedAnew(job, record);
+        return new SurplusRule(custody).isOutdated(record);
     }
 
     private boolean isReleased(int shard) {

@@ -23,9 +23,6 @@ import shardproof.ledger.JobState;
 import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.SourceKeys;
-import shardproof.reconcile.Verdict;
-import shardproof.rules.Decision;
-import shardproof.rules.ShardState;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.ErasedBase;
 import shardproof.rules.custody.ErasureRule;
@@ -213,18 +210,7 @@ public final class ErasedRows {
     /** A top-up with uncompared rows gets one, which lacks them. */
     private boolean mayHaveRemainder(Provable record) {
         var surplus = new SurplusRule(custody);
-        return surplus.admits(record)
-                || isVerifiedAnew(job, record)
-                || (surplus.hasUncomparedRows(record) && ErasedBase.of(custody, record) != null);
-    }
-
-    /** Whether erased rows are back on both sides of a shard that was never released. */
-    static boolean isVerifiedAnew(JobState job, Provable record) {
-        ShardState state = record.shard() < job.shards().size() ? job.shard(record.shard()) : null;
-        Decision.Basis basis = state == null || state.verdict() != Verdict.VERIFIED || state.release() != null
-                ? null
-                : state.standing();
-        return basis != null && basis.source().rows().equals(record.digest());
+        return surplus.admits(record) || (surplus.hasUncomparedRows(record) && ErasedBase.of(custody, record) != null);
     }
 
     /** Empty if the open erasures leave rows that nothing has compared, or other rows than they did before. */

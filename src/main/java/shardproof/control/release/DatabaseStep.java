@@ -66,7 +66,8 @@ final class DatabaseStep {
         this.patience = patience;
         session = candidates.session;
         request = candidates.request;
-        afterLoss = !LossStep.unproved(candidates.before.custody()).isEmpty();
+        afterLoss = !LossStep.unproved(candidates.before.custody(), session.ledger.custodies())
+                .isEmpty();
     }
 
     /** Reads the tables of these shards, which nothing is known against so far. */

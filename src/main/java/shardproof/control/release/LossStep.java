@@ -4,14 +4,17 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import shardproof.certificate.ActRecord;
 import shardproof.control.scans.ListingSnapshot;
 import shardproof.ledger.JobState;
 import shardproof.rules.Decision;
-import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.DoubtfulAct;
 import shardproof.rules.custody.GoneRule;
 import shardproof.rules.custody.Obligation;
 
@@ -26,17 +29,19 @@ final class LossStep {
         this.databases = databases;
     }
 
-    /** The ids of the obligations whose loss an act has accepted. */
-    static Set<String> unproved(Custody custody) {
-        return custody.acts().stream()
-                .filter(act -> act.type() == Act.Type.ERASE)
-                .flatMap(act -> Statements.record(act).unproved().stream())
+    /** The ids of the obligations whose loss an act has accepted, or may have hidden. */
+    static Set<String> unproved(Custody custody, List<Custody> all) {
+        List<ActRecord> acts = Statements.erasures(custody);
+        return Stream.concat(
+                        acts.stream().flatMap(act -> act.unproved().stream()),
+                        DoubtfulAct.among(acts, custody, all).stream()
+                                .flatMap(act -> act.obligations().stream().map(Obligation::id)))
                 .collect(Collectors.toSet());
     }
 
     /** {@code listing} is the gate's own. */
     void inspect(Custody custody, ListingSnapshot listing) {
-        Set<String> unproved = unproved(custody);
+        Set<String> unproved = unproved(custody, candidates.session.ledger.custodies());
         for (int shard : unproved.isEmpty() ? Set.<Integer>of() : candidates.shards()) {
             GoneRule.Loss loss = GoneRule.lossOf(
                     custody, unproved, shard, candidates.standing(shard).source());

@@ -142,7 +142,7 @@ public final class Owing {
     /** The open obligations, of any job, from which {@code erase --gone} has accepted a loss. */
     Set<Obligation> withLosses() {
         return custodies.stream()
-                .flatMap(custody -> GoneRule.withLosses(custody, LossStep.unproved(custody), custody.open()))
+                .flatMap(custody -> GoneRule.withLosses(custody, LossStep.unproved(custody, custodies), custody.open()))
                 .collect(Collectors.toSet());
     }
 

@@ -1,5 +1,6 @@
 package shardproof.control.release;
 
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Reply;
@@ -20,6 +21,7 @@ import shardproof.rules.Decision;
 import shardproof.rules.ShardState;
 import shardproof.rules.Terms;
 import shardproof.rules.custody.Act;
+import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Obligation;
 import shardproof.task.JobContext;
 
@@ -102,6 +104,14 @@ public final class Statements {
 
     public static Reply.Acted sign(SigningKey key, Act act) {
         return new Reply.Acted(null, null, record(act), key.sign(act.statement()));
+    }
+
+    /** Those of the erasures and acceptances that the ledger still holds. */
+    public static List<ActRecord> erasures(Custody custody) {
+        return custody.acts().stream()
+                .filter(act -> act.type() == Act.Type.ERASE)
+                .map(Statements::record)
+                .toList();
     }
 
     /** What an act's statement says. */

@@ -84,15 +84,17 @@ final class RepairAdvice {
     /** An erasure counts if its job shares the archive, or if what that job owes has moved there. */
     private boolean hasErasures() {
         return Stream.concat(
-                        session.ledger.states().stream()
-                                .filter(each ->
-                                        Locations.overlap(each.home(null).folder(), folder()))
-                                .map(JobState::custody),
-                        session.ledger.custodies().stream()
-                                .filter(custody -> custody.obligations().stream()
-                                        .anyMatch(owed ->
-                                                Locations.overlap(owed.home().folder(), folder()))))
-                .anyMatch(AdviceRule::hasErased);
+                                session.ledger.states().stream()
+                                        .filter(each -> Locations.overlap(
+                                                each.home(null).folder(), folder()))
+                                        .map(JobState::custody),
+                                session.ledger.custodies().stream()
+                                        .filter(custody -> custody.obligations().stream()
+                                                .anyMatch(owed -> Locations.overlap(
+                                                        owed.home().folder(), folder()))))
+                        .anyMatch(AdviceRule::hasErased)
+                || session.ledger.erasedByForgottenJobs().stream()
+                        .anyMatch(other -> Locations.overlap(other, folder()));
     }
 
     private CompletableFuture<Judge.Ruling> byObligations(

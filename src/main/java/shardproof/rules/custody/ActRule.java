@@ -81,7 +81,7 @@ public final class ActRule {
         String shards = ShardSet.format(
                 open.stream().filter(Obligation::isBlank).map(Obligation::shard).toList());
         return "this ledger may have lost a release of the job. Restore its bundle or verify it, or if nothing was deleted, run `withdraw --shards "
-                + shards + "` first";
+                + shards + " --reason TEXT` first";
     }
 
     /**

@@ -43,6 +43,8 @@ public final class AuditRule {
     private static final String NO_FILE_CHANGED =
             "no file differs from the last proof, so look for erased rows that have come back, or an edit of the job's archive settings";
 
+    private static final String REASON = " --reason TEXT";
+
     private AuditRule() {}
 
     /**
@@ -138,7 +140,7 @@ public final class AuditRule {
         if (lost != null) {
             return new Refusal(
                     Code.RELEASED_ROWS_DIFFER,
-                    difference(rows) + "; to give the rows up for good, run retire --id " + lost.id());
+                    difference(rows) + "; to give the rows up for good, run retire --id " + lost.id() + REASON);
         }
         return rows.unproved().isEmpty()
                 ? absent.withReason(absent.reason() + " (the archive holds all rows that it owes)")
@@ -151,7 +153,7 @@ public final class AuditRule {
                 Code.UNACCOUNTED,
                 "the archive could not be shown to hold rows that were certified for deletion, so keep every row, and put back any file that was removed or has changed."
                         + " If none of those rows was or will be deleted, run withdraw --id "
-                        + obligations.stream().map(Obligation::id).collect(Collectors.joining(" ")));
+                        + obligations.stream().map(Obligation::id).collect(Collectors.joining(" ")) + REASON);
     }
 
     /** The refusal for a shard whose sides are equal, but do not hold a release. */
@@ -163,7 +165,7 @@ public final class AuditRule {
                         + " so nothing shows that the archive still holds the released rows."
                         + " Keep every archive row, which may be the only copy, and either put back the files that were removed or rewritten,"
                         + " or export only the later rows as a top-up if they were compacted together, or give the rows up for good with retire --id "
-                        + release.id());
+                        + release.id() + REASON);
     }
 
     /** The refusal for a shard of which the ledger may have lost an obligation, or never had its digest. */
@@ -174,7 +176,7 @@ public final class AuditRule {
                                 ? "an earlier version may have passed a check of the shard, and kept no digest of it"
                                 : "the ledger was restored, and may have forgotten a release of the shard")
                         + ". Restore a newer bundle or verify the shard, or, if its other obligations cover all that was deleted of it, run withdraw --id "
-                        + blank.id());
+                        + blank.id() + REASON);
     }
 
     /** Whether a shard without a source is {@link #RETIRED}. {@code obligations} are all that it has had. */

@@ -31,7 +31,7 @@ public final class ErasureRule {
                         Code.ERASURE_OPEN,
                         "the erasure " + id
                                 + " is still open, and one of the two redacts a column that the other selects by or sets differently."
-                                + " Carry it out first, or run withdraw --id " + id)
+                                + " Carry it out first, or run withdraw --reason TEXT --id " + id)
                 : null;
     }
 
@@ -126,7 +126,7 @@ public final class ErasureRule {
                 Code.ARCHIVE_ABSENT,
                 "this archive was released as a source, and the rows of " + ObligationText.describe(owed)
                         + " were proved in " + owed.home().path()
-                        + ". Give that as archive.path and verify first, or announce the erasure with that archive's job in --jobs");
+                        + ". Give that as archive.path and verify first, or announce the erasure under that archive's job");
     }
 
     /** Nothing but the operator can tell further months of a table from another table, or from a copy. */
@@ -151,7 +151,7 @@ public final class ErasureRule {
         return new Refusal(
                 Code.TALLY_NEEDED,
                 "no audit has counted the tenants of " + ObligationText.describe(owed)
-                        + ". Put the rows back and audit, or accept the whole shard as it is with erase --gone --shards "
+                        + ". Put the rows back and audit, or accept the whole shard as it is with erase --gone --reason TEXT --shards "
                         + owed.shard());
     }
 

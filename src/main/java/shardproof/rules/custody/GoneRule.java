@@ -52,10 +52,10 @@ public final class GoneRule {
         public Refusal refusal() {
             return new Refusal(
                     Code.RELEASED_ROWS_AT_RISK,
-                    "erase --gone has accepted a loss from " + ObligationText.describe(releases.getFirst())
+                    "erase has given up rows of " + ObligationText.describe(releases.getFirst())
                             + ", and what is left of its source may be the last copy of those rows."
-                            + " Restore them to the archive and run erase --gone again; add --waive if the shard has also had"
-                            + " erasures or late rows, or to give that copy up");
+                            + " Restore them to the archive and run erase --gone; add --waive if the shard has also had"
+                            + " other erasures or unreleased late rows, or to give that copy up");
         }
     }
 
@@ -95,10 +95,22 @@ public final class GoneRule {
         return all.stream().filter(owed -> owed.kind() == Obligation.Kind.RELEASE);
     }
 
+    /** Each of its remainders has all of its rows, and beyond those only the exports of the next releases. */
     private static boolean isRestored(Custody custody, Obligation owed) {
+        Digest own = requireNonNull(owed.basis()).rows();
+        Set<Digest> withLater = releases(custody.open(owed.shard()).stream()
+                        .dropWhile(each -> !each.id().equals(owed.id()))
+                        .toList())
+                .filter(later -> later.basis() != null && later.isReadAs(owed.terms(), owed.hashKey()))
+                .map(GoneRule::exported)
+                .filter(rows -> !rows.equals(exported(owed)))
+                .distinct()
+                .gather(Gatherers.scan(() -> own, Digest::plus))
+                .collect(Collectors.toSet());
         return custody.lineage(owed).stream()
                 .filter(record -> record.remainder() != null)
-                .allMatch(owed::hasRowsOf);
+                .allMatch(record -> owed.hasRowsOf(record)
+                        || (record.isReadAs(owed.terms(), owed.hashKey()) && withLater.contains(record.digest())));
     }
 
     private static Digest exported(Obligation release) {
@@ -111,7 +123,7 @@ public final class GoneRule {
                 Code.TALLY_NEEDED,
                 "the shard rule has changed since " + ObligationText.describe(owed)
                         + ", so its tenants may lie in several shards. If an audit has counted them, name them with --match,"
-                        + " or else accept all of those shards with erase --gone --shards "
+                        + " or else accept all of those shards with erase --gone --reason TEXT --shards "
                         + (shards.getLast() - shards.getFirst() == shards.size() - 1
                                 ? shards.getFirst() + "-" + shards.getLast()
                                 : Joiner.on(',').join(shards)));

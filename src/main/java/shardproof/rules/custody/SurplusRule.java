@@ -41,7 +41,20 @@ public record SurplusRule(Custody custody) {
 
     /** Acts before ledger format 10 marked no record, and nor does an erasure that a restore closes, so remainders tell too. */
     private boolean isReplaced(Provable record) {
-        return custody.isOutdated(record) || isSuperseded(record);
+        return custody.isOutdated(record) || isSuperseded(record) || holdsSuperseded(record);
+    }
+
+    /** Whether a verdict holds all rows of a record that has got other rows for good since. */
+    private boolean holdsSuperseded(Provable record) {
+        if (!(record instanceof Heir verdict) || verdict.remainder() != null) {
+            return false;
+        }
+        return verdict.of().stream()
+                .flatMap(id -> Stream.ofNullable(custody.provable(id)))
+                .anyMatch(held -> custody.heirsOf(held).stream()
+                        .dropWhile(heir -> !heir.id().equals(verdict.id()))
+                        .anyMatch(later ->
+                                Remainder.isFinal(later) && !later.digest().equals(held.digest())));
     }
 
     /** Whether a remainder has other rows than the record, and would even if all open erasures were withdrawn. */
