@@ -35,6 +35,8 @@ class LateReportTest extends OnSite {
             }
             return report;
         };
+        // A cut-off worker may store its objects after the run has swept.
+        site.store.deletesNothing = true;
         try (LoneLeader leader = new LoneLeader(site)) {
             Api api = new DirectApi(leader.control, request -> request);
             site.use(api);

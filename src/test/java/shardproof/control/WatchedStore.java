@@ -54,6 +54,8 @@ final class WatchedStore implements Store {
     /** The same for single folders. */
     final Map<String, Place> places = new ConcurrentHashMap<>();
 
+    volatile boolean deletesNothing;
+
     /** As if this machine had neither the folders nor keys. */
     volatile boolean abstains;
 
@@ -221,7 +223,9 @@ final class WatchedStore implements Store {
     @Override
     public void delete(String path) throws IOException {
         reach(Moment.BEFORE_DELETE, path);
-        store.delete(path);
+        if (!deletesNothing) {
+            store.delete(path);
+        }
     }
 
     /** It outlives the services that a test starts and stops, and holds nothing open. */
