@@ -15,7 +15,6 @@ import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.input.InputException;
 import shardproof.input.Split;
-import shardproof.input.folder.FolderInput;
 import shardproof.job.FileRole;
 import shardproof.job.ListingCheck;
 import shardproof.job.ListingFindings;
@@ -164,8 +163,7 @@ final class Lister {
             return check.finish(task.folder(), task.range().after() == null);
         }
         try {
-            new FolderInput(context.layout, () -> context.listing(task.pass()))
-                    .plan(new FolderInput.Range(task.folder(), task.range()), split -> visit(split.identity()));
+            context.listing(task.pass()).visitWithFolders(task.folder(), task.range(), this::visit, check::visitFolder);
         } catch (NoSuchBucketException e) {
             // A source's bucket may be deleted with its last released file.
             if (task.folder().equals(context.layout.archiveRoot())) {

@@ -82,7 +82,7 @@ class InitAndPlanTest {
                 "archive",
                 "tenant, id, md5(id::TEXT)::UUID AS owner, %s AS seen, 1.5 AS price, %s".formatted(time, same),
                 "tenant");
-        assertThat(runInit().expect(0).out()).contains("The source holds [seen, price] as text");
+        assertThat(runInit().expect(0).out()).contains("The source holds [owner, seen, price, day] as text");
         Job job = JobFile.load(acceptProposals(draft)).job();
         assertThat(job.columns())
                 .containsExactly(
@@ -122,7 +122,8 @@ class InitAndPlanTest {
         String expression = "(" + value.replace("~", "||") + ")";
         write("source", "tenant, id, " + expression + " AS v, tenant % 4 AS shard", "shard");
         write("archive", "tenant, id, " + expression + "::" + archived + " AS v", "tenant");
-        boolean onlyProposed = value.startsWith("'") && type.equals("timestamp");
+        boolean onlyProposed =
+                (value.startsWith("'") && type.equals("timestamp")) || (value.startsWith("['") && type.equals("bool"));
         assertThat(init().typeOf("v").text()).isEqualTo(onlyProposed ? "string" : type);
         assertThat(JobFile.load(acceptProposals(draft)).job().typeOf("v").text())
                 .isEqualTo(type);

@@ -25,7 +25,6 @@ class LeftOutTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"shard=0/2/_temporary", ".spark-staging-4711"})
-    @KnownBug("the lister is not told of empty folders")
     void anExportThatDiedBeforeItsFirstFileIsUnfinished(String sign) throws Exception {
         write("archive/part", 1, 1);
         Path folder = Files.createDirectories(root.resolve("source/" + sign));
@@ -93,6 +92,16 @@ class LeftOutTest {
         assertThat(verify("notes", "path: archive/", "").expect(3).out()).contains("skip-holds-rows");
         Files.writeString(root.resolve("source/shard=0/1/" + name), "{\"committer\": \"magic\"}");
         verify("notes", "path: archive/", "").expect(0);
+    }
+
+    @Test
+    @KnownBug("an empty batch folder is no sign of an unfinished export, even beside a batch that has its _SUCCESS")
+    void anEmptyBatchBesideAMarkedOneIsUnfinished() throws Exception {
+        write("archive/part", 1, 1);
+        Files.createFile(root.resolve("source/shard=0/1/_SUCCESS"));
+        Files.createDirectory(root.resolve("source/shard=0/2"));
+
+        verify("notes", "path: archive/", "").expect(3);
     }
 
     private void write(String path, int tenant, int day) throws Exception {

@@ -66,7 +66,7 @@ class RdsExportTest {
         assertThat(job.columns().stream().map(column -> column.name() + " " + column.typeText()))
                 .containsExactly(
                         "workspace_id int",
-                        "id uuid",
+                        "id string",
                         "author_id int",
                         "created_at timestamp",
                         "body jsonb",
@@ -82,6 +82,7 @@ class RdsExportTest {
 
         InitAndPlanTest.acceptProposals(jobFile);
         assertThat(JobFile.load(jobFile).job().typeOf("amount").text()).isEqualTo("decimal");
+        assertThat(JobFile.load(jobFile).job().typeOf("id").text()).isEqualTo("uuid");
         Result.run("plan", jobFile).expect(0);
         Result.run("verify", jobFile, "--state", state).expect(0);
         for (int shard = 0; shard < SHARDS; shard++) {

@@ -13,6 +13,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,6 +33,7 @@ import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.Test;
 import shardproof.common.Code;
+import shardproof.common.KnownBug;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.row.Values;
@@ -225,6 +227,15 @@ class ReadBackTest {
                     new TestFile(text("v", "a", "b").compressed(CompressionCodec.GZIP))
                             .editCompressed(page -> Bytes.concat(page, tail)));
         }
+    }
+
+    @Test
+    @KnownBug("values that Spark's filters miss are refused only in tables, and not in plain folders")
+    void aDayThatSparksCalendarLacksIsRefused() throws FileFault {
+        expect(
+                false,
+                new TestFile(
+                        ints("v", (int) LocalDate.of(1582, 10, 10).toEpochDay()).as(ConvertedType.DATE)));
     }
 
     @Test

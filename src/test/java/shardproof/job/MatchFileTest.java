@@ -1,6 +1,7 @@
 package shardproof.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.BadInputException;
+import shardproof.common.KnownBug;
 
 /** A CSV file means what it says, or is refused by line and cause. A slash stands for a line's end. */
 class MatchFileTest {
@@ -88,6 +90,12 @@ class MatchFileTest {
         assertThatThrownBy(() -> folder.loadMap("title", csv.replace('/', '\n')))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContainingAll(", line " + line + ": ", cause);
+    }
+
+    @Test
+    @KnownBug("a tenant that is not UTF-8 cannot be selected by its name")
+    void aValueThatIsNotUtf8MayBeGivenToo() {
+        assertThatCode(() -> read("title:escaped/caf\\xe9")).doesNotThrowAnyException();
     }
 
     @Test

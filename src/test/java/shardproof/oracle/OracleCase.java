@@ -134,7 +134,7 @@ final class OracleCase {
             assertThat(actual.reason()).as("%s: reason", where).contains(expected.cause());
             assertThat(actual.code())
                     .as("%s: code", where)
-                    .isIn(Code.NULL_KEY, Code.UNMAPPED_VALUE, Code.SOURCE_ABSENT);
+                    .isIn(Code.NULL_KEY, Code.UNMAPPED_VALUE, Code.SOURCE_ABSENT, Code.PATH_UNMATCHED);
             return;
         }
         assertThat(actual.sourceRows()).as("%s: sourceRows", where).isEqualTo(expected.sourceRows());

@@ -41,14 +41,16 @@ final class SqlAnswer {
                 SELECT *, folder IS NOT NULL AS in_source,
                        coalesce(folder::INT, ruled) AS shard,
                        CASE WHEN in_source THEN ruled IS DISTINCT FROM shard ELSE false %s END AS misplaced,
-                       (shard IS NULL AND inside AND %s) %s AS faulty
-                FROM (SELECT *, (%s)::INT AS ruled, coalesce(%s, false) AS inside FROM stored)
+                       (shard IS NULL AND inside AND %s) OR (folder_inside AND NOT inside) %s AS faulty
+                FROM (SELECT *, (%s)::INT AS ruled, coalesce(%s, false) AS inside,
+                             coalesce(%s, false) AS folder_inside FROM stored)
                 """.formatted(
                 join(job.pathFields, " ", field -> "OR path_%1$s IS DISTINCT FROM %1$s".formatted(field.name())),
                 job.ignoresUnmapped ? "misplaced" : "true",
                 join(job.key, " ", field -> "OR " + field.name() + " IS NULL"),
                 rule(job),
-                inside(job.settings)));
+                inside(job.settings),
+                inside(job.settings).replace("axis", "folder_axis")));
         List<List<String>> offenders = duck.query("""
                 SELECT * FROM (
                   SELECT shard,
@@ -126,7 +128,7 @@ final class SqlAnswer {
     }
 
     private static void load(DuckDb duck, RandomJob job, Map<Place, List<List<Object>>> files) throws SQLException {
-        List<String> columns = new ArrayList<>(List.of("file", "folder", "axis"));
+        List<String> columns = new ArrayList<>(List.of("file", "folder", "axis", "folder_axis"));
         job.fields.forEach(field -> columns.add(field.name()));
         job.pathFields.forEach(field -> columns.add("path_" + field.name()));
         List<List<String>> texts = new ArrayList<>();
@@ -134,6 +136,10 @@ final class SqlAnswer {
             List<Object> values = new ArrayList<>(List.of(place.path()));
             values.add(place.shard());
             values.add(job.settings.rangeField == null ? null : Type.position(job.settings.rangeField.of(row)));
+            int named = job.settings.rangeField == null || place.inSource()
+                    ? -1
+                    : job.pathFields.indexOf(job.settings.rangeField);
+            values.add(named < 0 ? null : Type.position(place.pathValues().get(named)));
             values.addAll(row);
             values.addAll(place.inSource() ? job.pathValues(row) : place.pathValues());
             texts.add(values.stream().map(Type::text).toList());
