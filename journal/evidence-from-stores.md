@@ -73,7 +73,7 @@ A model that had not written the rules found three more ways to a last copy.
 ## What an assumption gives up
 
 With `separate-copy`, a gateway that 0.6.0 recognised by its times now passes. With `visible-expiry`, so does a SeaweedFS bucket whose harmful rule was replaced. In both cases the operator has stated
-the opposite of the truth, the certificate records that, and the manual says what to check. Without the assumption, every such case is refused, including those that 0.6.0 missed.
+the opposite of the truth, the certificate records that, and the manual says what to check. Without the assumption, every such case is refused, including those that 0.6.0 missed. [A later entry](evidence-against-assumptions.md) takes both cases back.
 
 ## Tests that were replaced
 

@@ -17,6 +17,8 @@ unnamed columns and titles, and took an empty cell for the empty text. A wrong s
 The same search found three more silent changes, which are now refused too. A text that ended in the delimiter lost it. A second header, from two joined files, selected a tenant
 of that name. And `9007199254740992.0`, as pandas writes a column with a NULL, could be the rounded id of another tenant.
 
+We then saved a match file in 66 ways and a count file in 42, as people and spreadsheets do. The reader changed no value in silence, and each refusal named its cause.
+
 ## What remains
 
 A spreadsheet may have changed a value before it saved the file, as `007` to `7`. No reader can see that, so the manual asks for `--dry-run` first.
