@@ -38,7 +38,7 @@ public record DatabaseRule(
     public static final String FINISH_THE_DELETION =
             "remove no row by hand: archive any late rows, and if they are no top-up, verify an export of them alone;"
                     + " put back the archive's copy of each released row that was changed (save its new values first) or deleted apart from its slice;"
-                    + " and once an audit has passed, finish with the saved script, even if it is now named .stale";
+                    + " and if nothing but the work store was lost, pass an audit and finish with the saved script, even if it is now named .stale";
 
     /** Null unless the count alone shows that the table differs, which spares the server a read. */
     public @Nullable Refusal countRefusal(DatabaseTable table, long rows) {
@@ -114,10 +114,9 @@ public record DatabaseRule(
      * Whether the commitments of these slices stand for released rows. Version 0.7.0 passed unchanged bytes whatever their
      * digests, and then committed to those. So its slices count only if they add up to rows that were certified.
      */
-    public static boolean isProven(ReleasedSlices slices, String hashKey, Decision.Source released) {
+    public static boolean isProven(ReleasedSlices slices, String hashKey, Digest... certified) {
         return slices.commitments() != null
-                || Stream.of(released.exportedRows(), released.rows())
-                        .anyMatch(rows -> slices.tails().indexOf(commitment(hashKey, rows)) == 0);
+                || Stream.of(certified).anyMatch(rows -> slices.tails().indexOf(commitment(hashKey, rows)) == 0);
     }
 
     /** Whether these rows are what the script of those slices leaves when it stops. */

@@ -74,6 +74,16 @@ class DatabaseRuleTest {
     }
 
     @Test
+    void oldSlicesCountOnlyIfTheyAddUpToCertifiedRows() {
+        List<String> wrong =
+                first.released(content(1, 2, 11, 21), digests(1, 3, 11, 21), "").tails();
+        assertThat(Stream.of(released.tails(), wrong)
+                        .map(tails -> new ReleasedSlices(released.content(), tails, null, null))
+                        .map(old -> DatabaseRule.isProven(old, "secret", first.certified())))
+                .containsExactly(true, false);
+    }
+
+    @Test
     void aWrongCountSparesTheRead() {
         assertThat(first.countRefusal(TABLE, 0).code()).isEqualTo(Code.SOURCE_ABSENT);
         assertThat(Stream.of(first.countRefusal(TABLE, 3), repeat.countRefusal(TABLE, 5), topUp.countRefusal(TABLE, 6)))

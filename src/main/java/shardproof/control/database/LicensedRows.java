@@ -40,7 +40,7 @@ public record LicensedRows(Decision.Source source, ComparedTable table, Released
 
     /** The slices, without any commitment that may not stand for released rows. */
     public ReleasedSlices proven(String hashKey) {
-        return DatabaseRule.isProven(slices, hashKey, source)
+        return DatabaseRule.isProven(slices, hashKey, source.exportedRows(), source.rows())
                 ? slices
                 : new ReleasedSlices(slices.content(), List.of(), null, null);
     }

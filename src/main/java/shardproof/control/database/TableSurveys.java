@@ -9,7 +9,6 @@ import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,14 +17,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Json;
 import shardproof.common.Refusal;
 import shardproof.control.runtime.Futures;
 import shardproof.control.tasks.Session;
-import shardproof.input.database.SliceSum;
 import shardproof.input.database.TableContent;
 import shardproof.job.Job;
 import shardproof.job.ListingFindings;
@@ -49,6 +46,7 @@ public final class TableSurveys {
     private static final Set<Code> FINDINGS = Set.of(
             Code.SOURCE_ABSENT,
             Code.DATABASE_UNSUPPORTED,
+            Code.DATABASE_DIFFERS,
             Code.COLUMNS_DIFFER,
             Code.VALUE_INVALID,
             Code.NULL_KEY,
@@ -126,32 +124,23 @@ public final class TableSurveys {
         if (survey != null && survey.refusal() != null) {
             return completedFuture(nothing(List.of(new ListingFindings.Objection(List.of(shard), survey.refusal()))));
         }
-        ShardState state = session.state().shard(shard);
+        JobState job = session.state();
+        ShardState state = job.shard(shard);
         return session.offLoop(() -> content(survey)).thenCompose(content -> {
             if (content.isEmpty() && state.standing() != null && !state.sourceIsReleased()) {
                 // The loss of a survey is no change of the table.
                 return afresh(List.of(shard))
                         .thenCompose(done -> list(shard, last(List.of(shard)).get(shard), keep));
             }
-            return session.offLoop(() -> content.isEmpty() || holdsOnlyReleasedRows(state, content.get()))
+            // No survey follows the deletion, so released slices count as gone. No audit then tries to read them again.
+            return session.offLoop(() -> content.isEmpty()
+                            || Licenses.of(job, shard, session.environment.evidence())
+                                    .cover(content.get()))
                     .thenCompose(none -> none
                             ? completedFuture(nothing(List.of()))
                             : session.run(new DatabaseTask.ListSlices(
                                     shard, content.orElseThrow(), keep ? scanned(shard) : null)));
         });
-    }
-
-    /** No survey follows the deletion, so released slices count as gone. No audit then tries to read them again. */
-    private boolean holdsOnlyReleasedRows(ShardState state, TableContent content) throws IOException {
-        Set<SliceSum> left = content.slices().stream()
-                .filter(slice -> slice.rows() > 0)
-                .collect(Collectors.toCollection(HashSet::new));
-        for (TableContent released : released(state)) {
-            if (released.selection().equals(content.selection())) {
-                released.slices().forEach(left::remove);
-            }
-        }
-        return left.isEmpty();
     }
 
     private List<String> scanned(int shard) {
@@ -170,9 +159,8 @@ public final class TableSurveys {
                     state.runs().sequencedKeySet().reversed().stream().limit(1).toList(),
                     state.shard(shard).generation(),
                     step);
-            var count = new DatabaseTask.CountTable(requireNonNull(source(shard).database()), shard, null);
-            return survey(new TableRead(session, count, scope, false, () -> {}), _ -> {})
-                    .thenRun(() -> {})
+            return session.offLoop(() -> Licenses.of(state, shard, session.environment.evidence()))
+                    .thenCompose(licenses -> surveyUnder(licenses, scope))
                     .exceptionally(failure -> {
                         Refusal refusal = TableRead.refusalOf(failure);
                         boolean listed = state.shard(shard).release() == null
@@ -184,6 +172,21 @@ public final class TableSurveys {
                         return null;
                     });
         });
+    }
+
+    /** The listing takes released slices for gone. So if the job has come to read them otherwise, their digests must still fit. */
+    private CompletableFuture<Void> surveyUnder(Licenses licenses, String scope) {
+        int shard = licenses.shard();
+        boolean hashed = licenses.anyReadOtherwise();
+        var count = new DatabaseTask.CountTable(requireNonNull(source(shard).database()), shard, null);
+        return survey(new TableRead(session, count, scope, hashed, () -> {}), _ -> {})
+                .thenAccept(found -> {
+                    if (hashed && found.content().rows() > 0 && licenses.cover(found.content())) {
+                        DatabaseRule rule =
+                                licenses.ruleFor(licenses.all().getLast().certified());
+                        TableRead.require(rule.refusal(found.count().rows(), found.content(), found.digests()));
+                    }
+                });
     }
 
     private CompletableFuture<TableRead.Found> survey(

@@ -11,20 +11,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Request;
 import shardproof.certificate.ComparedTable;
 import shardproof.common.Code;
-import shardproof.common.Json;
 import shardproof.common.Refusal;
 import shardproof.control.database.LicensedRows;
+import shardproof.control.database.Licenses;
 import shardproof.control.database.TableRead;
 import shardproof.control.database.TableSurveys;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.tasks.Session;
-import shardproof.format.ReaderVersion;
 import shardproof.input.database.DatabaseColumn;
 import shardproof.input.database.GuardSum;
 import shardproof.input.database.ReleasedSlices;
@@ -32,11 +30,9 @@ import shardproof.input.database.ScriptOptions;
 import shardproof.input.database.ServerPosition;
 import shardproof.input.database.TableContent;
 import shardproof.job.Job;
-import shardproof.job.SideSettings;
 import shardproof.job.SourceDatabase;
 import shardproof.reconcile.Digest;
 import shardproof.rules.DatabaseRule;
-import shardproof.rules.Release;
 import shardproof.task.DatabaseResult;
 import shardproof.task.DatabaseTask;
 import shardproof.task.Result;
@@ -82,10 +78,10 @@ final class DatabaseStep {
             read.add(shard);
             return candidates.objectIfFailed(
                     List.of(shard),
-                    session.offLoop(() -> LicensedRows.of(candidates.before.shard(shard), evidence))
+                    session.offLoop(() -> Licenses.of(candidates.before, shard, evidence))
                             .thenCompose(licensed -> request.release()
                                     ? compare(shard, database, licensed).thenAccept(table -> compared.put(shard, table))
-                                    : survey(shard, database, ruleOf(shard, licensed))));
+                                    : survey(shard, database, licensed.ruleFor(certified(shard)))));
         });
     }
 
@@ -155,31 +151,28 @@ final class DatabaseStep {
                 });
     }
 
-    private ReleasedSlices judge(int shard, TableRead.Found found, DatabaseRule rule) {
+    private ReleasedSlices judge(TableRead.Found found, DatabaseRule rule, String reading) {
         requireCurrent(found.count());
         TableRead.require(rule.refusal(found.count().rows(), found.content(), found.digests()));
         // A drop insists on every slice of its script, so it must not name those that have been deleted.
         boolean drops = request.sql() != null && request.sql().action() == ScriptOptions.Action.DROP;
         return drops
-                ? rule.released(found.content(), found.digests(), readingOf(shard))
-                : licensed(shard, found.content(), found.digests(), rule);
+                ? rule.released(found.content(), found.digests(), reading)
+                : licensed(found.content(), found.digests(), rule, reading);
     }
 
     /**
      * A repeat licenses the earlier slices again, although it has not seen those that are gone. That holds only while the
      * archive owes all their rows, and the job reads them as it did then.
      */
-    private ReleasedSlices licensed(int shard, TableContent content, List<Digest> digests, DatabaseRule rule) {
-        return !afterLoss && rule.isUnchanged(content, readingOf(shard))
+    private ReleasedSlices licensed(TableContent content, List<Digest> digests, DatabaseRule rule, String reading) {
+        return !afterLoss && rule.isUnchanged(content, reading)
                 ? requireNonNull(rule.repeated())
-                : rule.released(content, digests, readingOf(shard));
+                : rule.released(content, digests, reading);
     }
 
-    private String readingOf(int shard) {
-        Job job = session.job;
-        SideSettings side = job.settingsOf(shard);
-        return Json.sha256(
-                ReaderVersion.CURRENT, job.columns(), side.names(), side.uncompared(), side.units(), side.nulls());
+    private Digest certified(int shard) {
+        return candidates.basis(shard).source().exportedRows();
     }
 
     private void requireCurrent(DatabaseResult.TableCount count) {
@@ -190,49 +183,20 @@ final class DatabaseStep {
         return session.job.sources().get(shard).readsDatabase();
     }
 
-    /** The last license for these very rows. One that found the table empty knows no slices, so any other goes before it. */
-    private @Nullable LicensedRows repeated(int shard, List<LicensedRows> licensed) {
-        Digest certified = candidates.basis(shard).source().exportedRows();
-        return licensed.stream()
-                .filter(each -> each.certified().equals(certified))
-                .reduce((earlier, later) -> later.slices().content().rows() > 0 ? later : earlier)
-                .orElse(null);
-    }
-
-    private DatabaseRule ruleOf(int shard, List<LicensedRows> licensed) {
-        String hashKey = candidates.before.context().hashKey();
-        Digest certified = candidates.basis(shard).source().exportedRows();
-        LicensedRows last = repeated(shard, licensed);
-        List<Release> releases = candidates.before.shard(shard).releases();
-        return new DatabaseRule(
-                hashKey,
-                certified,
-                last == null ? null : last.proven(hashKey),
-                licensed.stream()
-                        .filter(each -> !each.certified().equals(certified))
-                        .map(each -> each.proven(hashKey))
-                        .toList(),
-                releases.stream().anyMatch(release -> !release.tables().isEmpty()),
-                releases.stream()
-                        .flatMap(release -> Stream.of(
-                                release.source().rows(), release.source().exportedRows()))
-                        .toList());
-    }
-
-    private CompletableFuture<ComparedTable> compare(int shard, SourceDatabase database, List<LicensedRows> licensed) {
-        LicensedRows last = repeated(shard, licensed);
-        DatabaseRule rule = ruleOf(shard, licensed);
+    private CompletableFuture<ComparedTable> compare(int shard, SourceDatabase database, Licenses licenses) {
+        LicensedRows last = licenses.lastOf(certified(shard));
+        DatabaseRule rule = licenses.ruleFor(certified(shard));
         return read(shard, database, rule)
                 .thenCompose(found -> {
                     note(shard, found);
-                    return save(shard, database, judge(shard, found, rule), found, last);
+                    return save(shard, database, judge(found, rule, licenses.reading()), found, last);
                 })
                 .exceptionallyCompose(failure -> {
                     if (last == null || !isDropped(failure, database, last.table())) {
                         return CompletableFuture.failedFuture(failure);
                     }
                     var nothing = new TableContent(last.slices().content().selection(), List.of());
-                    return save(shard, database, licensed(shard, nothing, List.of(), rule), null, last);
+                    return save(shard, database, licensed(nothing, List.of(), rule, licenses.reading()), null, last);
                 });
     }
 

@@ -90,6 +90,8 @@ final class MysqlDialect extends Dialect {
                 "allowPublicKeyRetrieval", Boolean.toString(url.sslMode() == DatabaseUrl.SslMode.DISABLE));
         if (url.rootCertificate() != null) {
             properties.setProperty("serverSslCert", url.rootCertificate());
+        } else if (url.sslMode() == DatabaseUrl.SslMode.VERIFY_FULL || url.sslMode() == DatabaseUrl.SslMode.VERIFY_CA) {
+            properties.setProperty("serverSslCert", JavaAuthorities.pem());
         }
         return Objects.requireNonNull(
                 new Driver().connect("jdbc:mariadb://" + url.host() + ":" + url.port() + "/", properties));

@@ -412,6 +412,11 @@ abstract class DatabaseContract extends OnDatabase {
     }
 
     @Test
+    void noLoginIsSentToAServerThatIsNotTrusted() {
+        assertRefused(Code.STORE_UNAVAILABLE, () -> inspectNotes(url("reader", "127.0.0.1", ""), "wrong s3cret"));
+    }
+
+    @Test
     void aWrongOrAbsentPasswordIsRefusedAndNotShown() throws Exception {
         String url = url("reader", "127.0.0.1", "?sslmode=require");
         assertRefused(Code.CREDENTIALS, () -> inspectNotes(url, "wrong s3cret"));

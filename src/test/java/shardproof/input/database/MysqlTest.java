@@ -3,12 +3,15 @@ package shardproof.input.database;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
+import shardproof.cli.Result;
 import shardproof.common.Code;
 import shardproof.input.database.DatabaseServer.Product;
 import shardproof.job.Job;
@@ -160,6 +163,40 @@ class MysqlTest extends DatabaseContract {
             assertThat(assertRefused(Code.DATABASE_UNSUPPORTED, () -> reader.inspect("notes")))
                     .contains("8.0.14");
         }
+    }
+
+    @Test
+    void aCertificateThatJavaTrustsNeedsNoFileOfItsOwn() throws Exception {
+        assumeTrue(product == Product.MARIADB);
+        Result.of(Result.process(
+                        root,
+                        System.getProperty("java.home") + "/bin/keytool",
+                        "-importcert",
+                        "-noprompt",
+                        "-file",
+                        server.certificate().toString(),
+                        "-keystore",
+                        "trusted",
+                        "-storetype",
+                        "JKS",
+                        "-storepass",
+                        "unused"))
+                .expect(0);
+        createNotes();
+        Files.writeString(
+                root.resolve("job.yaml"),
+                Files.readString(root.resolve("job.yaml"))
+                        .replace(
+                                "path: \"source/shard={shard}/\"",
+                                "table: notes, database: '" + url("admin", "127.0.0.1", "") + "'"));
+        ProcessBuilder plan =
+                Result.process(root, Path.of("shardproof").toAbsolutePath().toString(), "plan", "job.yaml");
+        plan.environment().put("SHARDPROOF_JAVA_OPTS", "-Djavax.net.ssl.trustStore=" + root.resolve("trusted"));
+        admin.execute("ALTER TABLE notes ADD seen_over_tls int");
+
+        Result planned = Result.of(plan);
+
+        assertThat(planned.out() + planned.err()).contains("seen_over_tls");
     }
 
     @Test

@@ -54,12 +54,17 @@ class RepeatedReleaseTest extends OnNotes {
         release(0, "--sql=delete");
 
         describeSource("");
-        run("verify", jobFile);
+        assertThat(run("verify", jobFile, "--json")
+                        .expect(3)
+                        .json()
+                        .at("/shards/0/code")
+                        .asString())
+                .isEqualTo("database-differs");
+        // An audit asks only about the released rows, and so gives the shard a VERIFIED again.
+        run("audit", jobFile).expect(0);
         assertThat(run("certificate", jobFile, "--shards", 0, "--out", root.resolve("later"))
                         .expect(1)
                         .err())
-                .contains("database-differs");
-        assertThat(run("verify", jobFile, "--shards=0", "--release").expect(3).err())
                 .contains("database-differs");
 
         describeSource("nulls: {body: n/a}");

@@ -1,0 +1,85 @@
+package shardproof.control.database;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Json;
+import shardproof.format.ReaderVersion;
+import shardproof.input.database.SliceSum;
+import shardproof.input.database.TableContent;
+import shardproof.job.SideSettings;
+import shardproof.ledger.JobState;
+import shardproof.reconcile.Digest;
+import shardproof.rules.DatabaseRule;
+import shardproof.rules.Release;
+import shardproof.workstore.EvidenceStore;
+
+/** What a shard's releases have licensed in its table, oldest first. */
+public record Licenses(JobState job, int shard, List<LicensedRows> all) {
+
+    public static Licenses of(JobState job, int shard, EvidenceStore evidence) throws IOException {
+        return new Licenses(job, shard, LicensedRows.of(job.shard(shard), evidence));
+    }
+
+    /** The last one for these very rows. One that found the table empty knows no slices, so any other goes before it. */
+    public @Nullable LicensedRows lastOf(Digest certified) {
+        return all.stream()
+                .filter(each -> each.certified().equals(certified))
+                .reduce((earlier, later) -> later.slices().content().rows() > 0 ? later : earlier)
+                .orElse(null);
+    }
+
+    public DatabaseRule ruleFor(Digest certified) {
+        String hashKey = job.context().hashKey();
+        LicensedRows last = lastOf(certified);
+        List<Release> releases = job.shard(shard).releases();
+        return new DatabaseRule(
+                hashKey,
+                certified,
+                last == null ? null : last.proven(hashKey),
+                all.stream()
+                        .filter(each -> !each.certified().equals(certified))
+                        .map(each -> each.proven(hashKey))
+                        .toList(),
+                releases.stream().anyMatch(release -> !release.tables().isEmpty()),
+                releases.stream()
+                        .flatMap(release -> Stream.of(
+                                release.source().rows(), release.source().exportedRows()))
+                        .toList());
+    }
+
+    /** Names the rules and settings by which the job now turns the table's bytes into digests. It survives a restore. */
+    public String reading() {
+        SideSettings side = job.job().settingsOf(shard);
+        return Json.sha256(
+                ReaderVersion.CURRENT,
+                job.job().columns(),
+                side.names(),
+                side.uncompared(),
+                side.units(),
+                side.nulls());
+    }
+
+    /** Whether unchanged slices may now give other digests than they were released with. */
+    boolean anyReadOtherwise() {
+        return all.stream().anyMatch(each -> !reading().equals(each.slices().reading()));
+    }
+
+    /** Whether each slice that has rows has the very bytes of a released one. */
+    boolean cover(TableContent content) {
+        Set<SliceSum> left = content.slices().stream()
+                .filter(slice -> slice.rows() > 0)
+                .collect(Collectors.toCollection(HashSet::new));
+        for (LicensedRows each : all) {
+            TableContent released = each.slices().content();
+            if (released.selection().equals(content.selection())) {
+                released.slices().forEach(left::remove);
+            }
+        }
+        return left.isEmpty();
+    }
+}
