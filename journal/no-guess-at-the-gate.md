@@ -20,6 +20,9 @@ a database table of another name holds other rows. The first had grown to ten te
 `OrdinaryFlowsTest` counts the listings of the first table's archive during the thirtieth table's `certificate` and `release`. They were 0 for plain and RDS exports, and 2 for lossy ones.
 They are now 2 for all. A home whose files have changed since its last proof is read too, and the gate does not record that proof, so audit a compacted archive before a long series of gates.
 
+The load test of three jobs showed two costs that I had overlooked. Homes were proved one after another, and each home's expiry was asked in 42 tasks, which made 180 tasks for a release.
+Jobs' homes are now proved side by side, in coarser parts. That test's bound on requests leaves out the other archives' listings, which have a bound of their own.
+
 An archive that cannot be proved now stops the gates of all other tables: one that has expired, lies on an unreachable store, or belongs to a trial. The ways out are `retire`, `withdraw` and `--waive`.
 That could teach operators to add `--waive` to every command. It is the reason why a waiver now names its obligations and excuses no others.
 

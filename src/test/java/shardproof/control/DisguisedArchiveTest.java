@@ -91,6 +91,21 @@ class DisguisedArchiveTest extends OnSite {
         assertThat(site.deletable(0)).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {7_000, 7_000_000})
+    void theDigestDecidesWhetherARewriteInAnotherUnitHasTheOwedValues(long stored) throws IOException {
+        site.write("export/all", new TestFile(ID, TestColumn.longs("at", 7_000_000L)).bytes());
+        site.write("kept/all", new TestFile(TestColumn.longs("at", 7_000_000L), ID).bytes());
+        site.verifyAs(job("first", "at: timestamp", "export/, units: {at: micros}", "kept/, units: {at: micros}"));
+        assertThat(site.deletable(0)).hasSize(1);
+        site.write("kept/all", new TestFile(TestColumn.longs("at", stored), ID).bytes());
+        site.write("cold/all", new TestFile(ID, TestColumn.longs("at", stored)).bytes());
+
+        site.verifyAs(job("second", "at: timestamp", "kept/, units: {at: millis}", "cold/, units: {at: millis}"));
+
+        assertThat(site.release(0, null).code()).isEqualTo(stored == 7_000 ? null : Code.RELEASED_ROWS_AT_RISK);
+    }
+
     private void assertGate(boolean homeIsGone) throws IOException {
         if (homeIsGone) {
             site.delete("kept");

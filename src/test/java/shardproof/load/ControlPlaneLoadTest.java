@@ -63,9 +63,15 @@ class ControlPlaneLoadTest {
 
         assertThat(load.figures.get("scans for a repair after the restart").intValue())
                 .isOne();
+        // Each of the two other archives has 42 pages, and is listed once.
+        int ofOthers = load.figures
+                .get("requests that list other jobs' archives for the wave's release")
+                .intValue();
+        assertThat(ofOthers).isBetween(84, 100);
         assertThat(load.figures
-                        .get("listing and probing requests for the wave's release")
-                        .intValue())
+                                .get("listing and probing requests for the wave's release")
+                                .intValue()
+                        - ofOthers)
                 .isBetween(60, 400);
         assertThat(load.figures.get("tasks for the wave's release").intValue()).isLessThan(150);
     }

@@ -37,7 +37,7 @@ record Costs(Answers answers, double compression) {
 
     static final int PAGE_FILES = 999;
 
-    private static final int REQUESTS_AT_ONCE = 64;
+    static final int REQUESTS_AT_ONCE = 64;
     private static final double REQUEST_CORE_SECONDS = 0.0003;
     private static final double CORE_SECONDS_PER_BYTE = 4e-9;
 
@@ -106,6 +106,15 @@ record Costs(Answers answers, double compression) {
             case CustodyTask.FindTables task ->
                 task.node() == null ? onPages(task.pages(), 0) : onPartOf(task.node(), task.part(), task.parts());
             // No rule covers the archive, so its manifest is not read.
+            // All jobs are of one size, so another job's archive and manifest are as large as this one's.
+            case CustodyTask.Remains _ -> {
+                Cost manifest =
+                        onObjects(1 + pages(estate.archiveFiles()), (long) estate.archiveFiles() * PAGE_LINE_BYTES);
+                yield new Cost(
+                        manifest.waitSeconds(),
+                        manifest.coreSeconds() + estate.archiveFiles() * LISTED_FILE_CORE_SECONDS,
+                        manifest.workRequests());
+            }
             case ProbeTask.Expiry _ -> new Cost(0, 0, 0);
             case CustodyTask.Covered task -> onPages(task.pages(), task.now().size());
             case CustodyTask.CountDeletable task ->
@@ -221,7 +230,6 @@ record Costs(Answers answers, double compression) {
                     ProbeTask.FindTwins _,
                     ProbeTask.FindCold _,
                     CustodyTask.FindTraits _,
-                    CustodyTask.Remains _,
                     CustodyTask.Unlinked _ -> Cost.UNKNOWN;
             case CompareTask.Collect task -> onObjects(2L * task.leads().size(), 0);
             case ScanTask.Reread _, CompareTask.Decode _, CompareTask.SumLater _, CompareTask.NameKeys _ ->

@@ -101,6 +101,7 @@ final class Fleet implements AutoCloseable {
     /** Reports what the workers have done since the last count. */
     void count(String step, Map<String, Number> figures) {
         Preconditions.checkState(uncharged.isEmpty(), "Costs has no model of %s", uncharged);
+        figures.put("requests that list other jobs' archives for the " + step, inputRequests.get("Remains"));
         ImmutableMap.of(
                         "tasks",
                         finished,

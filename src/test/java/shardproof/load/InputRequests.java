@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.store.PathRange;
+import shardproof.task.CustodyTask;
 import shardproof.task.ListingResult;
 import shardproof.task.ListingTask;
 import shardproof.task.ProbeTask;
@@ -41,6 +42,10 @@ record InputRequests(Estate estate) {
             // Each part reads the bucket's rules.
             case ProbeTask.Expiry task ->
                 Count.serial(1).plus(task.looksAround() ? ABOVE_ARCHIVE.plus(ABOVE_SOURCE) : Count.NONE);
+            case CustodyTask.Remains _ -> {
+                long pages = Costs.pages(estate.archiveFiles());
+                yield new Count(pages, Math.ceilDiv(pages, Costs.REQUESTS_AT_ONCE)).plus(ABOVE_ARCHIVE);
+            }
             default -> Count.NONE;
         };
     }

@@ -31,6 +31,9 @@ import shardproof.task.ProbeTask;
 
 /** Asks a home's store whether the files that prove some obligations will last for as long as their rows are owed. */
 record HomeExpiry(Session session, Home home) {
+    /** A gate asks about every other table's home at once, so each is cut more coarsely than its own archive. */
+    private static final int PAGES_PER_PART = 16;
+
     /** A proof, and the archive in which it was made. */
     record Held(ListedFiles files, Prover.Proof proof) {}
 
@@ -92,7 +95,8 @@ record HomeExpiry(Session session, Home home) {
         var archive = new ProbeTask.AnyArchive(files.layout(), files.places());
         return node.thenCompose(name -> ExpiryDates.ask(
                 session,
-                new ProbeTask.Expiry(name, shards, 0, ManifestInspector.parts(pages), false, archive),
+                new ProbeTask.Expiry(
+                        name, shards, 0, ManifestInspector.parts(Math.ceilDiv(pages, PAGES_PER_PART)), false, archive),
                 JobPlaces.timesToAsk(home.folder(), files.places())));
     }
 

@@ -3,6 +3,7 @@ package shardproof.control.proof;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -72,6 +73,17 @@ public final class HomeProofs {
 
     /** Finds which obligations are proved at their homes, by themselves or by an heir at its own. */
     public CompletableFuture<AtHomes> proved(Collection<Obligation> owed) {
+        Set<String> proved = new TreeSet<>();
+        Map<String, String> fleeting = new TreeMap<>();
+        return Futures.each(
+                        Multimaps.index(owed, Obligation::job).asMap().values(),
+                        ofJob -> prove(ofJob, proved, fleeting))
+                .thenApply(done -> new AtHomes(proved, Maps.filterKeys(fleeting, id -> !proved.contains(id))));
+    }
+
+    /** Takes one job's homes in turn, since a proof at one spares the look at the next. */
+    private CompletableFuture<Void> prove(
+            Collection<Obligation> owed, Set<String> proved, Map<String, String> fleeting) {
         Map<Home, Map<Obligation, List<Provable>>> byHome = new LinkedHashMap<>();
         for (Obligation obligation : owed) {
             for (Provable record : lineage(obligation)) {
@@ -80,22 +92,18 @@ public final class HomeProofs {
                         .add(record);
             }
         }
-        Set<String> proved = new TreeSet<>();
-        Map<String, String> fleeting = new TreeMap<>();
         return Futures.inTurn(List.copyOf(byHome.keySet()), home -> {
-                    Map<Obligation, List<Provable>> open =
-                            new LinkedHashMap<>(Objects.requireNonNull(byHome.get(home)));
-                    open.keySet().removeIf(obligation -> proved.contains(obligation.id()));
-                    return search(home, open, true)
-                            .thenCompose(found -> doubts(home, found).thenAccept(doubts -> {
-                                fleeting.putAll(doubts);
-                                found.keySet().stream()
-                                        .map(Obligation::id)
-                                        .filter(id -> !doubts.containsKey(id))
-                                        .forEach(proved::add);
-                            }));
-                })
-                .thenApply(done -> new AtHomes(proved, Maps.filterKeys(fleeting, id -> !proved.contains(id))));
+            Map<Obligation, List<Provable>> open = new LinkedHashMap<>(Objects.requireNonNull(byHome.get(home)));
+            open.keySet().removeIf(obligation -> proved.contains(obligation.id()));
+            return search(home, open, true)
+                    .thenCompose(found -> doubts(home, found).thenAccept(doubts -> {
+                        fleeting.putAll(doubts);
+                        found.keySet().stream()
+                                .map(Obligation::id)
+                                .filter(id -> !doubts.containsKey(id))
+                                .forEach(proved::add);
+                    }));
+        });
     }
 
     /** By id, why the files that gave these proofs may go while their rows are owed. */

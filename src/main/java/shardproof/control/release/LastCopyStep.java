@@ -194,9 +194,10 @@ final class LastCopyStep {
                 .thenCompose(found -> {
                     Set<String> proved = found.lasting();
                     fleeting.putAll(found.fleeting());
-                    // Files may always have lacked an optional column. Then the new archive has all that was owed.
+                    // Files may always have lacked an optional column, or have another unit by now. Then the new
+                    // archive has all that was owed.
                     List<Owed> copied = open.stream()
-                            .filter(alike -> rule.comparesColumns(alike.first()))
+                            .filter(alike -> rule.mayHoldCopy(alike.first()))
                             .flatMap(alike -> unproved(alike, proved).stream().map(alike::each))
                             .toList();
                     return moves.find(owing, rule, copied).thenApply(moved -> Sets.union(proved, moved.keySet()));

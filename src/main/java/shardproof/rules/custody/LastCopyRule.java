@@ -56,6 +56,12 @@ public record LastCopyRule(Job job, SideSettings side, SourceTraits traits) {
         return with(SourceTraits.NONE).lostColumns(owed).isEmpty();
     }
 
+    /** Whether the job's own archive may give the owed digest. That digest shows a wrong unit too, so none is ruled out here. */
+    public boolean mayHoldCopy(Owed owed) {
+        return !owed.obligation().isBlank()
+                && with(SourceTraits.NONE).lostColumns(owed, true).isEmpty();
+    }
+
     /** Whether the job undertakes to keep its archive for as long as the rows are owed. */
     public boolean keepsLongEnough(Owed owed) {
         return Lifetime.of(job).covers(owed.lifetime());
@@ -63,12 +69,17 @@ public record LastCopyRule(Job job, SideSettings side, SourceTraits traits) {
 
     /** The owed columns that could end with this source. */
     public List<String> lostColumns(Owed owed) {
+        return lostColumns(owed, false);
+    }
+
+    private List<String> lostColumns(Owed owed, boolean inAnyUnit) {
         return Column.names(owed.obligation().terms().columns().stream()
                 .filter(column -> !Collections.disjoint(side.uncompared(), names(column, owed))
                         || !keepsLongEnough(owed)
                         || readers(column, owed)
-                                .noneMatch(own ->
-                                        keeps(own, column) && hasHomesUnit(own, column, owed) && !merges(own, owed)))
+                                .noneMatch(own -> keeps(own, column)
+                                        && (inAnyUnit || hasHomesUnit(own, column, owed))
+                                        && !merges(own, owed)))
                 .toList());
     }
 
