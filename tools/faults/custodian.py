@@ -96,8 +96,9 @@ class Custodian:
             self._audit()
 
     def _announce(self, workspace: int, redact: bool) -> str:
-        redactions = [{"column": "body", "text": REDACTED}] if redact else []
-        selection = {"columns": ["workspace"], "lines": [[str(workspace)]], "set": redactions}
+        selection: Json = {"columns": ["workspace"], "lines": [[str(workspace)]]}
+        if redact:
+            selection["set"] = [{"column": "body", "text": REDACTED}]
         return self._act("erase", {"job": self._job, "selection": selection})
 
     def _act(self, path: str, body: Json) -> str:

@@ -137,7 +137,7 @@ class Debt:
             rows = [
                 (*row[:2], selection["set"][0]["text"], row[3]) if _selects(selection, row) else row
                 for row in rows
-                if selection["set"] or not _selects(selection, row)
+                if selection.get("set") or not _selects(selection, row)
             ]
         return Counter(rows)
 

@@ -2,8 +2,11 @@ package shardproof.api;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.reconcile.Verdict;
 
 /**
  * A job as {@code status --json} prints it.
@@ -18,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param faults every file that the last run refused, as {@code path: cause}
  * @param strays files below a source's top folder that belong to no shard; the first of {@code strayCount}
  * @param counters work committed since the job began: tasks by kind, and bytes and files read
- * @param auditedAt when the last audit started that passed for all shards at the job's own archive
+ * @param auditedAt when the last audit started that passed for all that was owed, at the job's own archive
  * @param lastAudit the last one that has ended, wherever it read and whatever it found; in an audit's result, that audit
- * @param erasures only in an audit's result: those that are still open
+ * @param erasures those that are still open
  * @param unmappedRows under {@code unmapped: ignore}, the rows of the archive that belong to no shard
  */
 public record JobStatus(
@@ -43,8 +46,35 @@ public record JobStatus(
         @Nullable List<OpenErasure> erasures,
         @Nullable Long unmappedRows) {
 
-    /** An audit that has ended. */
-    public record Audit(String id, String by, String at, String archivePath, List<String> archiveAt, boolean passed) {}
+    /**
+     * An audit that has ended.
+     *
+     * @param shardCount how many shards it covered. It leaves out those that owe nothing.
+     * @param failures the first of the {@code failureCount} shards that did not pass
+     */
+    public record Audit(
+            String id,
+            String by,
+            String at,
+            String archivePath,
+            List<String> archiveAt,
+            boolean passed,
+            int shardCount,
+            int failureCount,
+            List<FailedShard> failures) {
+        public static final int MAX_FAILURES = 5;
+
+        public Audit {
+            failures = List.copyOf(Objects.requireNonNullElse(failures, List.of()));
+        }
+    }
+
+    /** What an audit has found of a shard that did not pass. */
+    public record FailedShard(
+            int shard,
+            Verdict verdict,
+            @Nullable Code code,
+            @Nullable String reason) {}
 
     public JobStatus withAudits(@Nullable String passedAt, @Nullable Audit last) {
         return copy(job, shards, warnings, passedAt, last, erasures, unmappedRows);
@@ -126,6 +156,16 @@ public record JobStatus(
         public static final String SCANNING = "scanning";
     }
 
-    /** {@code rowsLeft} is null if the erasure's selector is lost. */
-    public record OpenErasure(String id, @Nullable Long rowsLeft) {}
+    /**
+     * An erasure that has not closed.
+     *
+     * @param rowsLeft null if no audit has counted them, or the erasure's selector is lost
+     * @param reason that of its act, if this job keeps the act
+     * @param auditedAt when the last audit that looked for its rows ended, if one has
+     */
+    public record OpenErasure(
+            String id,
+            @Nullable Long rowsLeft,
+            @Nullable String reason,
+            @Nullable String auditedAt) {}
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import shardproof.certificate.ActRecord;
 import shardproof.common.Code;
@@ -120,8 +121,17 @@ public interface Reply {
     @SuppressWarnings("ArrayRecordComponent")
     record Content(byte[] bytes) {}
 
-    /** {@code publicKey} is Ed25519, as PEM. */
-    record Deployment(String id, String publicKey, List<String> jobs, List<WorkerStatus> workers) {}
+    /** {@code publicKey} is Ed25519, as PEM. In each of the {@code jobsWithAlarms}, a shard has an alarm or lacks released rows. */
+    record Deployment(
+            String id, String publicKey, List<String> jobs, List<WorkerStatus> workers, List<String> jobsWithAlarms) {
+        public Deployment {
+            jobsWithAlarms = List.copyOf(Objects.requireNonNullElse(jobsWithAlarms, List.of()));
+        }
+
+        public Deployment(String id, String publicKey, List<String> jobs, List<WorkerStatus> workers) {
+            this(id, publicKey, jobs, workers, List.of());
+        }
+    }
 
     /**
      * A worker as the leader knows it.

@@ -20,7 +20,9 @@ import shardproof.reconcile.Verdict;
  * @param topUp set if {@code sourceRows} counts only the later rows
  * @param totals offending keys by kind
  * @param totalsExact false if the totals are only lower bounds
- * @param totalsByColumn for each column, how many of the listed altered keys differ in it
+ * @param totalsByColumn for each column, how many altered keys differ in it, unless more keys offend than the verdict lists
+ * @param listedByColumn in that case, the same for the keys that it lists
+ * @param alarms what acts and audits have shown to be at risk, whatever the verdict says; null if nothing is
  * @param code the kind of cause, wherever the shard is REFUSED
  * @param released true if a release covers all of the source's files, and else null
  * @param releases how often the shard has been released, if ever; unlike {@code released}, this never falls
@@ -29,7 +31,7 @@ import shardproof.reconcile.Verdict;
  * @param releasedFilesLeft how many of the files that a release prints the last listing still showed, if that
  *     is known
  * @param sourceFiles how many data files the last listing showed in the source
- * @param mismatchedSinceRelease true from a MISMATCH of a released shard until its next VERIFIED, and else null
+ * @param mismatchedSinceRelease true from a MISMATCH of a released shard until its next VERIFIED or the retirement of its releases, and else null
  * @param voided under VOID, the verdict that was voided; the counts, manifest and offenders are then its own
  * @param obligations what the archive owes or has owed of the shard, oldest first
  * @param damaged only in an audit: the first tenants that differ from the closest tally
@@ -62,7 +64,9 @@ public record ShardStatus(
         List<Owed> obligations,
         @Nullable List<DamagedTenant> damaged,
         @Nullable Long sourceRowsOutside,
-        @Nullable Long sourceRowsNull) {
+        @Nullable Long sourceRowsNull,
+        @Nullable Map<String, Long> listedByColumn,
+        @Nullable List<Alarm> alarms) {
 
     public ShardStatus {
         obligations = List.copyOf(Objects.requireNonNullElse(obligations, List.of()));
@@ -75,8 +79,18 @@ public record ShardStatus(
      * @param rows null if they are not known
      * @param home the path of the archive in which its rows were last found
      * @param state {@code proved}, {@code unproved}, {@code blank}, {@code withdrawn} or {@code retired}
+     * @param rowsAfterErasures how many rows are owed in their place, if {@code erase} has changed that
      */
-    public record Owed(String id, String kind, @Nullable Long rows, String home, String state) {}
+    public record Owed(
+            String id,
+            String kind,
+            @Nullable Long rows,
+            String home,
+            String state,
+            @Nullable Long rowsAfterErasures) {}
+
+    /** A reason to stop deleting. */
+    public record Alarm(Code code, String reason) {}
 
     /** Whether the last look at the archive has not found the rows of one of the shard's releases. */
     public boolean lacksReleasedRows() {
@@ -84,7 +98,11 @@ public record ShardStatus(
     }
 
     public ShardStatus withObligations(List<Owed> owed) {
-        return copy(side, path, owed, damaged);
+        return copy(side, path, owed, damaged, alarms);
+    }
+
+    public ShardStatus withAlarms(List<Alarm> raised) {
+        return copy(side, path, obligations, damaged, raised.isEmpty() ? null : raised);
     }
 
     public ShardStatus withVerdict(
@@ -119,7 +137,9 @@ public record ShardStatus(
                 obligations,
                 damaged,
                 null,
-                null);
+                null,
+                listedByColumn,
+                alarms);
     }
 
     /** This shard with no more of its verdict than its name. */
@@ -150,7 +170,9 @@ public record ShardStatus(
                 obligations,
                 damaged,
                 null,
-                null);
+                null,
+                null,
+                alarms);
     }
 
     public ShardStatus refused(Refusal refusal) {
@@ -162,18 +184,21 @@ public record ShardStatus(
     }
 
     public ShardStatus withDamaged(List<DamagedTenant> found) {
-        return copy(side, path, obligations, found);
+        return copy(side, path, obligations, found, alarms);
     }
 
     public ShardStatus withPath(@Nullable String atFault, Job job) {
-        return atFault == null ? this : copy(Locations.sideOf(atFault, job, shard), atFault, obligations, damaged);
+        return atFault == null
+                ? this
+                : copy(Locations.sideOf(atFault, job, shard), atFault, obligations, damaged, alarms);
     }
 
     private ShardStatus copy(
             @Nullable String side,
             @Nullable String path,
             List<Owed> obligations,
-            @Nullable List<DamagedTenant> damaged) {
+            @Nullable List<DamagedTenant> damaged,
+            @Nullable List<Alarm> alarms) {
         return new ShardStatus(
                 shard,
                 verdict,
@@ -200,6 +225,8 @@ public record ShardStatus(
                 obligations,
                 damaged,
                 sourceRowsOutside,
-                sourceRowsNull);
+                sourceRowsNull,
+                listedByColumn,
+                alarms);
     }
 }

@@ -35,6 +35,7 @@ import shardproof.rules.Decision;
 import shardproof.rules.Release;
 import shardproof.rules.ShardState;
 import shardproof.rules.Trail;
+import shardproof.rules.custody.Custody;
 import shardproof.task.Chunk;
 import shardproof.task.ScanResult;
 import shardproof.workstore.EvidenceStore;
@@ -62,7 +63,8 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
                         Statements.deployment(ledger).id(),
                         Statements.signingKey(ledger).publicKeyPem(),
                         jobNames(ledger),
-                        live.workers());
+                        live.workers(),
+                        jobsWithAlarms());
         };
         return any.replyType().cast(reply);
     }
@@ -124,7 +126,27 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
         if (state != null && state.job().ignoresUnmapped() && !status.shards().isEmpty()) {
             status = status.withUnmappedRows(unmappedRows(state.job()));
         }
-        return state == null ? status : ShardViews.withCustody(status, state, ledger.custodies());
+        return state == null
+                ? status
+                : new CustodyView(state, ledger.custodies())
+                        .addTo(status, request.offenders() ? this::nodeIfReadable : _ -> Optional.empty());
+    }
+
+    /** A status comes from the ledger, so an outage of the work store costs it only details. */
+    private Optional<byte[]> nodeIfReadable(String sha256) {
+        try {
+            return evidence.find(sha256);
+        } catch (IOException e) {
+            return Optional.empty();
+        }
+    }
+
+    private List<String> jobsWithAlarms() {
+        List<Custody> custodies = ledger.custodies();
+        return ledger.states().stream()
+                .filter(state -> !state.temporary() && new CustodyView(state, custodies).hasAlarm())
+                .map(state -> state.job().name())
+                .toList();
     }
 
     /** A chunk has two scans for a while, as during an audit. */

@@ -164,7 +164,9 @@ final class CustodyLedger {
                 job.custody.prove(command.proofs());
             }
             case CustodyCommand.RecordAudit command ->
-                jobs.get(command.job()).custody.recordAudit(command.report(), command.proofs(), command.readAs());
+                jobs.get(command.job())
+                        .custody
+                        .recordAudit(command.report(), command.proofs(), command.readAs(), version);
         }
         return Outcome.APPLIED;
     }

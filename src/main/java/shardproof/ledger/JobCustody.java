@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.job.Job;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
+import shardproof.rules.PlaceRule;
 import shardproof.rules.Placing;
 import shardproof.rules.Release;
 import shardproof.rules.Terms;
@@ -24,6 +25,7 @@ import shardproof.rules.custody.Act;
 import shardproof.rules.custody.AuditReport;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Erasure;
+import shardproof.rules.custody.FailedAudits;
 import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Lifetime;
@@ -187,11 +189,14 @@ final class JobCustody {
                         .toList());
     }
 
-    void recordAudit(AuditReport report, Proofs proofs, @Nullable Job readAs) {
+    void recordAudit(AuditReport report, Proofs proofs, @Nullable Job readAs, int version) {
         if (audits.stream().noneMatch(kept -> kept.id().equals(report.id()))) {
-            audits = Stream.concat(audits.stream(), Stream.of(report))
-                    .skip(Math.max(0, audits.size() + 1 - KEPT_AUDITS))
-                    .toList();
+            List<AuditReport> all =
+                    Stream.concat(audits.stream(), Stream.of(report)).toList();
+            Job job = definition.context.job();
+            audits = version >= Entry.UNMIXED
+                    ? new FailedAudits(job, new PlaceRule(job, definition.pins)).worthKeeping(all, KEPT_AUDITS)
+                    : all.stream().skip(Math.max(0, all.size() - KEPT_AUDITS)).toList();
             auditedAt = report.countsAsLast() ? report.startedAt() : auditedAt;
             shards.history.addAudit(report);
             prove(proofs);

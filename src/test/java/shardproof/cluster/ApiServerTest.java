@@ -10,6 +10,7 @@ import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -73,6 +74,40 @@ class ApiServerTest {
 
     private HttpResponse<String> sendToLeaderOnly(int node, String body) throws Exception {
         return controls.send(node, "/v1/overview", token, body, "Shardproof-Leader-Only", "true");
+    }
+
+    @Test
+    void noBlankValueWidensAnAct() throws Exception {
+        String retire = "{\"ids\": [\"7f\"], \"shards\": [], \"name\": null, \"reason\": \"why\"%s}";
+        String erase =
+                "{\"job\": " + Json.MAPPER.writeValueAsString(Samples.JOB) + ", \"reason\": \"why\", \"selection\": ";
+        for (String blank : List.of("null", "[]", "\"\"", "\" \"")) {
+            for (String field : List.of("keptUntil", "dryRun")) {
+                refusesBlank("retire", retire.formatted(", \"" + field + "\": " + blank), field);
+            }
+            for (String field : List.of("columns", "lines", "before", "set")) {
+                refusesBlank("erase", erase + "{\"" + field + "\": " + blank + "}}", field);
+            }
+            refusesBlank("check", "{\"claims\": [{\"shard\": 4, \"liveRows\": " + blank + "}]}", "liveRows");
+        }
+        assertThat(controls.send(0, "/v1/retire", token, retire.formatted("") + "{}")
+                        .statusCode())
+                .isEqualTo(400);
+        assertThat(controls.calls).isEmpty();
+
+        controls.send(0, "/v1/retire", token, retire.formatted(", \"keptUntil\": \"2030-01-02\", \"dryRun\": true"));
+        controls.send(0, "/v1/retire", token, retire.formatted(""));
+        assertThat(controls.calls)
+                .<Object>map(call -> call.request())
+                .containsExactly(
+                        new Request.Retire(null, List.of(), List.of("7f"), "why", true, LocalDate.of(2030, 1, 2)),
+                        new Request.Retire(null, List.of(), List.of("7f"), "why", false));
+    }
+
+    private void refusesBlank(String route, String body, String field) throws Exception {
+        HttpResponse<String> reply = controls.send(0, "/v1/" + route, token, body);
+        assertThat(reply.statusCode()).as(body).isEqualTo(400);
+        assertThat(reply.body()).contains(field);
     }
 
     @Test

@@ -55,7 +55,17 @@ final class SampleJob implements Function<Request<?>, Object> {
         List<?> workers = IntStream.range(0, 4)
                 .mapToObj(i -> Map.of("name", i == 3 ? MARKUP : "worker-" + i, "slots", 8, "finishedTasks", 1200))
                 .toList();
-        return Map.of("id", "7f3a", "publicKey", "key", "jobs", List.of(NAME, LARGE), "workers", workers);
+        return Map.of(
+                "id",
+                "7f3a",
+                "publicKey",
+                "key",
+                "jobs",
+                List.of(NAME, LARGE),
+                "workers",
+                workers,
+                "jobsWithAlarms",
+                List.of(NAME));
     }
 
     private Map<String, Object> status(Request.Status request) {

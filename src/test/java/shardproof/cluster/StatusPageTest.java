@@ -125,6 +125,52 @@ class StatusPageTest {
     }
 
     @Test
+    void noShardWithAnAlarmLooksSafe() throws IOException {
+        job.shards.put(0, fields("""
+                {"verdict": "VERIFIED", "released": true, "releases": 1, "releasedFilesLeft": 1,
+                 "alarms": [{"code": "released-rows-at-risk", "reason": "keep the <b>source</b>"}],
+                 "damaged": [{"value": "acme", "expectedRows": 0, "foundRows": 10}],
+                 "obligations": [{"id": "7f", "kind": "release", "rows": 20, "rowsAfterErasures": 10, "home": "/a/", "state": "proved"}]}"""));
+        job.job.putAll(fields("""
+                {"erasures": [{"id": "e1", "reason": "ticket 7", "rowsLeft": 10, "auditedAt": "2027-01-05T10:00:00Z"}],
+                 "lastAudit": {"id": "1", "by": "ana", "at": "2027-01-05T10:00:00Z", "archivePath": "/backup/", "passed": false,
+                  "shardCount": 3, "failureCount": 1, "failures": [{"shard": 2, "verdict": "REFUSED", "code": "unaccounted", "reason": "why"}]}}"""));
+        visit(0, "");
+
+        assertThat(browser.cell(0).getDomAttribute("class")).isEqualTo("alarmed ever-released");
+        assertThat(browser.find("#findings .alarm").getText())
+                .contains("Stop deleting the source of shard 0", "keep the <b>source</b>");
+        assertThat(browser.find("#notes").getText())
+                .contains(
+                        "covered 3 of 150 shards",
+                        "Shard 2 was REFUSED: unaccounted",
+                        "(ticket 7) is open",
+                        "UTC: 10.");
+        assertThat(browser.find("#job").getText())
+                .contains(SampleJob.NAME + " (alarm)")
+                .containsOnlyOnce("(alarm)");
+        assertThat(browser.open(0))
+                .contains("Released files that must now stay", "10 after erasures (20 before)", "acme")
+                .doesNotContain("not yet deleted", "Download");
+        browser.keepPicture("alarm");
+        assertThat(browser.open(3)).contains("not yet deleted", "Download");
+    }
+
+    @Test
+    void rangesTopUpsAndKeysReadAsOnTheCommandLine() {
+        job.shards.put(4, fields("""
+                {"verdict": "VERIFIED", "manifest": "sha256:ef", "sourceRowsOutside": 1200, "topUp": {}}"""));
+        job.shards.put(5, fields("""
+                {"verdict": "MISMATCH", "offenders": [
+                 {"kind": "missing", "key": {"title": "a\\\\b\\"c"}, "sourceFiles": [], "archiveFiles": []}]}"""));
+        visit(0, "");
+
+        assertThat(browser.find("#findings").getText()).contains("no verdict here covers: 1,200, in shard 4");
+        assertThat(browser.open(4)).contains("This is a top-up", "The files that hold them must stay");
+        assertThat(browser.open(5)).contains("a\\b\"c");
+    }
+
+    @Test
     void theWarningComesWhileClicksKeepReplacingRequestsThatHang() {
         visit(0, "");
         var never = new CompletableFuture<>();

@@ -115,6 +115,8 @@ final class FilesAnswer {
                 List.of(),
                 null,
                 null,
+                null,
+                null,
                 null);
     }
 

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -52,12 +53,17 @@ public record StatusReport(Job job, JobStatus status) {
 
     /** Such as {@code differing columns: title (40), body (2)}; empty if none are known. */
     public static String totalsByColumn(ShardStatus shard) {
-        return shard.totalsByColumn() == null || shard.totalsByColumn().isEmpty()
+        boolean partial = shard.listedByColumn() != null;
+        Map<String, Long> counts = partial ? shard.listedByColumn() : shard.totalsByColumn();
+        return counts == null || counts.isEmpty()
                 ? ""
-                : shard.totalsByColumn().entrySet().stream()
+                : counts.entrySet().stream()
                         .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
                         .map(total -> total.getKey() + " (" + Text.count(total.getValue()) + ")")
-                        .collect(joining(", ", "differing columns: ", ""));
+                        .collect(joining(
+                                ", ",
+                                partial ? "differing columns among the listed keys only: " : "differing columns: ",
+                                ""));
     }
 
     /** What is known of a key besides its kind; empty if nothing is. */
@@ -108,6 +114,7 @@ public record StatusReport(Job job, JobStatus status) {
         return next.shard() == previous.shard() + 1
                 && next.verdict() == previous.verdict()
                 && next.verdict() != Verdict.MISMATCH
+                && erased(next).isEmpty()
                 && detail(next).equals(detail(previous));
     }
 
@@ -120,7 +127,13 @@ public record StatusReport(Job job, JobStatus status) {
 
     private static String detail(ShardStatus shard) {
         List<String> parts = new ArrayList<>();
+        parts.add(shard.alarms() == null ? "" : "STOP DELETING (see the alarms)");
         parts.add(releaseState(shard));
+        parts.add(
+                Objects.requireNonNullElse(shard.sourceRowsOutside(), 0L) > 0
+                        ? "its source also has rows outside the range"
+                        : "");
+        parts.add(erased(shard));
         parts.add(shard.topUp() == null ? "" : "a top-up");
         parts.add(shard.voided() == null ? totals(shard) : "was " + shard.voided());
         parts.add(shard.voided() == null ? totalsByColumn(shard) : "");
@@ -132,6 +145,14 @@ public record StatusReport(Job job, JobStatus status) {
         return parts.stream().filter(part -> !part.isEmpty()).collect(joining("; "));
     }
 
+    private static String erased(ShardStatus shard) {
+        return Streams.findLast(shard.obligations().stream()
+                        .filter(owed -> Set.of("proved", "unproved").contains(owed.state())))
+                .map(ShardStatus.Owed::rowsAfterErasures)
+                .map(rows -> "rows owed after erasures: " + Text.count(rows))
+                .orElse("");
+    }
+
     private static String releaseState(ShardStatus shard) {
         if (released(shard)) {
             return "released";
@@ -141,6 +162,12 @@ public record StatusReport(Job job, JobStatus status) {
 
     private List<String> remarks() {
         List<String> lines = new ArrayList<>();
+        List<String> alarms = status.shards().stream()
+                .flatMap(shard -> Stream.ofNullable(shard.alarms())
+                        .flatMap(List::stream)
+                        .map(alarm -> "shard " + shard.shard() + ": " + alarm.code() + ": " + alarm.reason()))
+                .toList();
+        section(lines, "Alarms:", alarms.stream().limit(FAULTS_SHOWN).toList(), alarms.size());
         section(
                 lines,
                 "Files that were refused:",
@@ -161,6 +188,11 @@ public record StatusReport(Job job, JobStatus status) {
                 .map(StatusReport::describe)
                 .toList();
         section(lines, "Open erasures:", erasures, erasures.size());
+        // An audit's own result has another name than the job, and its table says all this.
+        JobStatus.Audit audit = status.job().equals(job.name()) ? status.lastAudit() : null;
+        if (audit != null) {
+            lastAudit(lines, audit);
+        }
         lines.add("");
         if (status.note() != null) {
             lines.add("The last run ended early: " + status.note());
@@ -199,7 +231,8 @@ public record StatusReport(Job job, JobStatus status) {
                     + Text.count(filesLeft.stream().mapToLong(Long::longValue).sum())
                     + (job.range() == null
                             ? "."
-                            : ". Files with rows outside the range are not counted, and must stay."));
+                            : ". Files with rows outside the range are not counted, and must stay.")
+                    + (alarms.isEmpty() ? "" : " Keep those of each shard that has an alarm."));
         }
         lines.add(
                 status.comparedAt() == null
@@ -209,6 +242,26 @@ public record StatusReport(Job job, JobStatus status) {
             lines.add("NO CERTIFICATE PASSES until verify has read the archive again: " + status.doubt());
         }
         return lines;
+    }
+
+    private void lastAudit(List<String> lines, JobStatus.Audit audit) {
+        String summary = "The last audit %s at %s. It covered %s of %s shards, in %s"
+                .formatted(
+                        audit.passed() ? "passed" : "did not pass",
+                        audit.at(),
+                        Text.count(audit.shardCount()),
+                        Text.count(job.shardCount()),
+                        audit.archivePath());
+        if (audit.failureCount() == 0) {
+            lines.addAll(List.of("", summary));
+        }
+        section(
+                lines,
+                summary,
+                audit.failures().stream()
+                        .map(each -> "shard " + each.shard() + " was " + each.verdict() + ": " + each.reason())
+                        .toList(),
+                audit.failureCount());
     }
 
     private String describe(ShardStatus shard, DamagedTenant tenant) {
@@ -223,13 +276,18 @@ public record StatusReport(Job job, JobStatus status) {
     }
 
     private static String describe(JobStatus.OpenErasure erasure) {
+        String reason = erasure.reason() == null ? "" : " (" + erasure.reason() + ")";
+        if (erasure.auditedAt() == null) {
+            return erasure.id() + ": audit counts the rows left to erase" + reason;
+        }
         return erasure.id()
                 + (erasure.rowsLeft() == null
                         ? ": its selector is not in this work store, so finish it, or run the same erase again"
                         : ": rows left to erase: " + Text.count(erasure.rowsLeft())
                                 + (erasure.rowsLeft() == 0
                                         ? "; it closes once each of its jobs passes an audit with none left"
-                                        : ""));
+                                        : ""))
+                + reason;
     }
 
     private void printKeys(PrintWriter out) {

@@ -20,6 +20,7 @@ import shardproof.api.Role;
 import shardproof.common.BadInputException;
 import shardproof.common.Json;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.exc.JacksonIOException;
@@ -189,8 +190,9 @@ final class RequestReader {
     }
 
     private static Request<?> parse(JsonMapper mapper, InputStream body, Class<?> type) throws IOException {
-        try {
-            if (mapper.readValue(body, type) instanceof Request<?> request) {
+        try (JsonParser tokens = mapper.createParser(body)) {
+            JsonParser checked = mapper.equals(STRICT) ? new LimitingFields(tokens, type) : tokens;
+            if (mapper.readValue(checked, type) instanceof Request<?> request) {
                 return request;
             }
             throw new HttpFailure(HTTP_BAD_REQUEST, "the request's body is not a JSON object");

@@ -15,11 +15,9 @@ import shardproof.api.ShardStatus;
 import shardproof.certificate.AuditRecord;
 import shardproof.common.BadInputException;
 import shardproof.common.Code;
-import shardproof.common.Json;
 import shardproof.common.Refusal;
 import shardproof.control.service.ShardViews;
 import shardproof.ledger.JobState;
-import shardproof.reconcile.DamagedTenant;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.ShardState;
 import shardproof.rules.custody.AuditReport;
@@ -71,12 +69,7 @@ public final class AuditResult {
                 shards.stream().map(shard -> show(shard, findings.get(shard))).toList();
         return frame.with(audit.toString(), shown)
                 .withAudits(kept.auditedAt(), report == null ? null : ShardViews.summary(report))
-                .withErasures(
-                        report == null
-                                ? List.of()
-                                : report.erasures().stream()
-                                        .map(open -> new JobStatus.OpenErasure(open.id(), open.rowsLeft()))
-                                        .toList())
+                .withErasures(report == null ? List.of() : ShardViews.erasures(report, kept.custody()))
                 .withWarnings(report == null ? List.of() : report.warnings());
     }
 
@@ -115,7 +108,7 @@ public final class AuditResult {
         ShardStatus recorded = ShardViews.of(shard, state, kept.trails().of(shard), null);
         if (finding == null) {
             return recorded.refused(new Refusal(Code.TRY_AGAIN, ending()))
-                    .withObligations(ShardViews.obligations(kept.custody().of(shard)));
+                    .withObligations(ShardViews.obligations(kept.custody().of(shard), kept.custody()));
         }
         boolean agrees = !runner.temporary()
                 && state.sourceIsReleased()
@@ -125,18 +118,12 @@ public final class AuditResult {
                 .withVerdict(
                         finding.verdict(), finding.owedRows(), finding.archiveRows(), finding.code(), finding.reason())
                 .withPath(finding.path(), runner.job())
-                .withDamaged(damaged(shard))
-                .withObligations(ShardViews.obligations(kept.custody().of(shard).stream()
-                        .map(each -> AuditRule.asFound(each, finding))
-                        .toList()));
-    }
-
-    private List<DamagedTenant> damaged(int shard) {
-        return Optional.ofNullable(report)
-                .map(found -> found.damage().get(shard))
-                .flatMap(evidence)
-                .map(list -> List.of(Json.parse(list, DamagedTenant[].class)))
-                .orElse(List.of());
+                .withDamaged(ShardViews.damaged(report, shard, evidence))
+                .withObligations(ShardViews.obligations(
+                        kept.custody().of(shard).stream()
+                                .map(each -> AuditRule.asFound(each, finding))
+                                .toList(),
+                        kept.custody()));
     }
 
     private String ending() {

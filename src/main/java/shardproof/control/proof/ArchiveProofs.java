@@ -180,7 +180,7 @@ public final class ArchiveProofs {
                             });
                 })
                 .thenCompose(done -> whole != null || isReleased(shard) || open.isEmpty()
-                        ? completedFuture(false)
+                        ? completedFuture(whole == null && isAsBeforeAnAct(open, compared.get(shard)))
                         : hasOutdatedRows(owed.proofOf(open.getLast().id())))
                 .thenCompose(outdated -> {
                     Comparison comparison = compared.get(shard);
@@ -273,6 +273,20 @@ public final class ArchiveProofs {
     /** The same bytes at the same paths are the same rows, however the job reads them now. */
     private boolean isAtHome(Provable record) {
         return record.home().path().equals(job.job().archivePath());
+    }
+
+    /** Whether the shard has exactly the rows that each of its obligations had before an act, so that none is lost. */
+    private boolean isAsBeforeAnAct(List<Obligation> open, @Nullable Comparison found) {
+        return found != null
+                && !open.isEmpty()
+                && open.stream()
+                        .allMatch(owed -> custody.lineage(owed).stream()
+                                .anyMatch(record -> ProofRule.gives(
+                                                record,
+                                                job.terms(),
+                                                job.context().hashKey(),
+                                                found.archive())
+                                        && isOutdated(record)));
     }
 
     /** A shard without a release may gain rows, but not those of its verified keys that an act has taken away. */

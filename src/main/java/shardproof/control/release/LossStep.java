@@ -6,7 +6,6 @@ import com.google.common.collect.SetMultimap;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import shardproof.certificate.ActRecord;
@@ -19,7 +18,7 @@ import shardproof.rules.custody.GoneRule;
 import shardproof.rules.custody.Obligation;
 
 /** Stops a shard whose source may still hold rows that {@code erase --gone} has accepted as lost. */
-final class LossStep {
+public final class LossStep {
     private final Candidates candidates;
     private final DatabaseStep databases;
     private final SetMultimap<Integer, Obligation> waived = LinkedHashMultimap.create();
@@ -30,7 +29,7 @@ final class LossStep {
     }
 
     /** The ids of the obligations whose loss an act has accepted, or may have hidden. */
-    static Set<String> unproved(Custody custody, List<Custody> all) {
+    public static Set<String> unproved(Custody custody, List<Custody> all) {
         List<ActRecord> acts = Statements.erasures(custody);
         return Stream.concat(
                         acts.stream().flatMap(act -> act.unproved().stream()),
@@ -45,10 +44,8 @@ final class LossStep {
         for (int shard : unproved.isEmpty() ? Set.<Integer>of() : candidates.shards()) {
             GoneRule.Loss loss = GoneRule.lossOf(
                     custody, unproved, shard, candidates.standing(shard).source());
-            // A further loss voids the verdict, and with it the waiver. A repeated release only adds an obligation.
-            Predicate<String> named = custody.waivers().namedFor(candidates.certificate(shard));
             if (loss == null
-                    || loss.releases().stream().map(Obligation::id).anyMatch(named)
+                    || loss.isWaived(custody, candidates.certificate(shard))
                     || !letsGo(listing, shard, loss)) {
                 continue;
             }

@@ -9,13 +9,17 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import shardproof.api.Event;
 import shardproof.api.Reply;
 import shardproof.api.Request;
@@ -27,6 +31,7 @@ import shardproof.ledger.Events;
 import shardproof.ledger.Ledger;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Obligation;
 import shardproof.workstore.EvidenceStore;
 
 /**
@@ -43,8 +48,19 @@ public record JobHistory(Ledger ledger, EvidenceStore evidence) {
         NavigableMap<Integer, Event> stored = ledger.numberedHistory(request.name());
         Multiset<List<?>> told = HashMultiset.create();
         stored.values().forEach(event -> told.add(keyOf(event)));
-        // Volumes hold only erasures, which belong to no one shard.
-        List<Event> acts = new ArrayList<>(request.shard() == null ? shelved(custody) : List.of());
+        Predicate<List<String>> concerned = concerning(custody, request.shard());
+        List<Event> acts = new ArrayList<>(shelved(custody, request.shard(), concerned));
+        // An erasure has one event for the whole job, which the history of each of its shards shows too.
+        Set<List<?>> erasures = Stream.concat(
+                        acts.stream(),
+                        custody.acts().stream()
+                                .filter(act -> concerned.test(act.obligations()))
+                                .map(Events::ofAct))
+                .map(JobHistory::keyOf)
+                .collect(Collectors.toSet());
+        Predicate<Event> asked = event -> request.shard() == null
+                || event.shard() == request.shard()
+                || (event.shard() == Event.WHOLE_JOB && erasures.contains(keyOf(event)));
         custody.acts().stream().flatMap(act -> eventsOf(act, custody)).forEach(acts::add);
         shelvedReleases(custody).forEach(acts::add);
         Deque<Event> untold = new ArrayDeque<>();
@@ -64,17 +80,21 @@ public record JobHistory(Ledger ledger, EvidenceStore evidence) {
                 due.add(untold.removeFirst());
             }
             due.add(next.getValue());
-            due.removeIf(event -> next.getKey() < from || !isAsked(event, request));
+            due.removeIf(event -> next.getKey() < from || !asked.test(event));
             if (!due.isEmpty() && page.size() >= MAX_EVENTS) {
                 return new Reply.Events(page, next.getKey());
             }
             page.addAll(due);
         }
-        untold.stream().filter(event -> isAsked(event, request)).forEach(page::add);
+        untold.stream().filter(asked).forEach(page::add);
         return new Reply.Events(page, null);
     }
 
-    private List<Event> shelved(Custody custody) {
+    private List<Event> shelved(Custody custody, @Nullable Integer shard, Predicate<List<String>> concerned) {
+        // Volumes hold only erasures, so a shard that none has changed needs no read of the work store.
+        if (shard != null && custody.lineage(custody.of(shard)).stream().allMatch(each -> each.remainder() == null)) {
+            return List.of();
+        }
         List<Event> events = new ArrayList<>();
         Set<String> lost = new TreeSet<>(custody.actIds());
         custody.acts().forEach(act -> lost.remove(act.id()));
@@ -82,7 +102,7 @@ public record JobHistory(Ledger ledger, EvidenceStore evidence) {
             for (ActRecord act :
                     ActVolume.read(custody.actVolumes(), evidence::find).acts()) {
                 lost.remove(act.id());
-                if (custody.act(act.id()) == null) {
+                if (custody.act(act.id()) == null && concerned.test(act.obligations())) {
                     events.add(Events.ofErasure(act.at(), act.by(), act.reason()));
                 }
             }
@@ -117,8 +137,18 @@ public record JobHistory(Ledger ledger, EvidenceStore evidence) {
         return ofShards.isEmpty() ? Stream.of(Events.ofAct(act)) : ofShards.stream();
     }
 
-    private static boolean isAsked(Event event, Request.History request) {
-        return request.shard() == null || event.shard() == request.shard();
+    /** Accepts what an act names if that includes an obligation of the shard, or an erasure of one. Without a shard, all pass. */
+    private static Predicate<List<String>> concerning(Custody custody, @Nullable Integer shard) {
+        if (shard == null) {
+            return _ -> true;
+        }
+        Set<String> ids = custody.of(shard).stream().map(Obligation::id).collect(Collectors.toCollection(HashSet::new));
+        Predicate<List<String>> concerned = named -> named.stream().anyMatch(ids::contains);
+        ids.addAll(custody.acts().stream()
+                .filter(act -> concerned.test(act.obligations()))
+                .map(Act::id)
+                .toList());
+        return concerned;
     }
 
     private static List<?> keyOf(Event event) {

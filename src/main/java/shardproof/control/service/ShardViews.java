@@ -2,20 +2,26 @@ package shardproof.control.service;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.JobStatus;
 import shardproof.api.ShardStatus;
 import shardproof.common.Code;
+import shardproof.common.Json;
 import shardproof.common.Refusal;
 import shardproof.ledger.JobState;
 import shardproof.manifest.Manifest;
+import shardproof.reconcile.DamagedTenant;
+import shardproof.reconcile.Digest;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
 import shardproof.rules.ShardState;
 import shardproof.rules.TopUp;
 import shardproof.rules.Trail;
-import shardproof.rules.custody.AdviceRule;
+import shardproof.rules.custody.Act;
 import shardproof.rules.custody.AuditReport;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Obligation;
@@ -62,36 +68,70 @@ public final class ShardViews {
                 false);
     }
 
-    /** Adds what a job owes, and what its audits have found. */
-    public static JobStatus withCustody(JobStatus status, JobState job, List<Custody> custodies) {
-        return status.withShards(status.shards().stream()
-                        .map(shard ->
-                                shard.withObligations(obligations(job.custody().of(shard.shard()))))
-                        .map(shard -> shard.verdict() == Verdict.MISMATCH
-                                        && AdviceRule.namesEnded(job.shard(shard.shard()), custodies)
-                                ? shard.withReason(shard.reason()
-                                        + ". That obligation has ended since, so verify again for today's advice")
-                                : shard)
-                        .toList())
-                .withAudits(
-                        job.auditedAt(),
-                        job.audits().isEmpty() ? null : summary(job.audits().getLast()));
-    }
-
-    public static List<ShardStatus.Owed> obligations(List<Obligation> obligations) {
+    public static List<ShardStatus.Owed> obligations(List<Obligation> obligations, Custody custody) {
         return obligations.stream()
                 .map(each -> new ShardStatus.Owed(
                         each.id(),
                         each.kind().word(),
                         each.digest() == null ? null : each.digest().count(),
                         each.home().path(),
-                        each.state().word()))
+                        each.state().word(),
+                        rowsAfterErasures(each, custody)))
                 .toList();
     }
 
+    /** A remainder may have later rows too, so the smallest is the closest to the obligation's own. */
+    private static @Nullable Long rowsAfterErasures(Obligation owed, Custody custody) {
+        return !owed.isOpen()
+                ? null
+                : custody.lineage(owed).stream()
+                        .filter(record -> record.remainder() != null && !custody.isOutdated(record))
+                        .flatMap(record -> Stream.ofNullable(record.digest()))
+                        .map(Digest::count)
+                        .min(Long::compare)
+                        .orElse(null);
+    }
+
+    /** The erasures that were open when an audit ended. */
+    public static List<JobStatus.OpenErasure> erasures(AuditReport report, Custody custody) {
+        return report.erasures().stream()
+                .map(open -> new JobStatus.OpenErasure(
+                        open.id(), open.rowsLeft(), reasonOf(open.id(), custody), report.at()))
+                .toList();
+    }
+
+    public static @Nullable String reasonOf(String actId, Custody custody) {
+        Act act = custody.act(actId);
+        return act == null ? null : act.reason();
+    }
+
+    /** {@code evidence} reads an object by its name, unless that is lost. */
+    public static List<DamagedTenant> damaged(
+            @Nullable AuditReport report, int shard, Function<String, Optional<byte[]>> evidence) {
+        return Optional.ofNullable(report)
+                .map(found -> found.damage().get(shard))
+                .flatMap(evidence)
+                .map(list -> List.of(Json.parse(list, DamagedTenant[].class)))
+                .orElse(List.of());
+    }
+
     public static JobStatus.Audit summary(AuditReport report) {
+        List<AuditReport.Finding> failed =
+                report.shards().stream().filter(each -> !each.passes()).toList();
         return new JobStatus.Audit(
-                report.id(), report.by(), report.at(), report.archivePath(), report.archiveAt(), report.passed());
+                report.id(),
+                report.by(),
+                report.at(),
+                report.archivePath(),
+                report.archiveAt(),
+                report.passed(),
+                report.shards().size(),
+                failed.size(),
+                failed.stream()
+                        .limit(JobStatus.Audit.MAX_FAILURES)
+                        .map(each ->
+                                new JobStatus.FailedShard(each.shard(), each.verdict(), each.code(), each.reason()))
+                        .toList());
     }
 
     /** An audit passes a release although the job asks about another export. That is no verdict on the job. */
@@ -137,7 +177,7 @@ public final class ShardViews {
                 listed,
                 offences == null ? null : offences.totals(),
                 offences == null ? null : offences.exact(),
-                offences == null ? null : offences.totalsByColumn(),
+                offences == null || offences.truncated() ? null : offences.totalsByColumn(),
                 decision == null || verdict == Verdict.VOID ? null : decision.code(),
                 verdict == Verdict.VOID && offences != null && offences.listed().size() > 0
                         ? reason + OUTDATED_KEYS
@@ -155,12 +195,14 @@ public final class ShardViews {
                                 Objects.requireNonNull(state.release()).source(), state.dataFiles())
                         : null,
                 state.dataFiles(),
-                trail.isMismatchedSinceRelease(state) ? true : null,
+                (state.release() != null && trail.isMismatchedSinceRelease(state)) ? true : null,
                 decision != null && verdict == Verdict.VOID ? decision.verdict() : null,
                 state.generation(),
                 List.of(),
                 null,
                 ranged == null ? null : ranged.outsideRows(),
-                ranged == null ? null : ranged.outsideRows() == 0 ? Long.valueOf(0) : ranged.nullRows());
+                ranged == null ? null : ranged.outsideRows() == 0 ? Long.valueOf(0) : ranged.nullRows(),
+                offences != null && offences.truncated() ? offences.totalsByColumn() : null,
+                null);
     }
 }

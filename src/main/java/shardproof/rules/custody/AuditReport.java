@@ -70,6 +70,10 @@ public record AuditReport(
             unproved = List.copyOf(Objects.requireNonNullElse(unproved, List.of()));
         }
 
+        public boolean passes() {
+            return verdict == Verdict.VERIFIED || code == Code.RETIRED;
+        }
+
         /** For a shard whose rows were not compared. */
         public static Finding refused(int shard, Refusal refusal) {
             return new Finding(
@@ -78,9 +82,7 @@ public record AuditReport(
     }
 
     public boolean passed() {
-        return !shards.isEmpty()
-                && shards.stream()
-                        .allMatch(shard -> shard.verdict() == Verdict.VERIFIED || shard.code() == Code.RETIRED);
+        return !shards.isEmpty() && shards.stream().allMatch(Finding::passes);
     }
 
     /** Whether it shows that the kept job's own archive held all that it owed when the audit started. */

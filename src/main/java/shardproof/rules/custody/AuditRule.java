@@ -148,7 +148,7 @@ public final class AuditRule {
     }
 
     /** The refusal for the certificates and checks of one shard whose rows were not found. */
-    private static Refusal unproved(List<Obligation> obligations) {
+    public static Refusal unproved(List<Obligation> obligations) {
         return new Refusal(
                 Code.UNACCOUNTED,
                 "the archive could not be shown to hold rows that were certified for deletion, so keep every row, and put back any file that was removed or has changed."
@@ -193,6 +193,10 @@ public final class AuditRule {
     }
 
     private static String difference(OwedRows rows) {
+        if (rows.outdated() && rows.isReleased()) {
+            return "the archive holds exactly the rows from before an erase. If erased rows have come back, delete them again;"
+                    + " if lost rows were restored, keep them and run erase --gone --shards " + rows.shard() + REASON;
+        }
         Obligation lost = rows.lostRelease();
         String finding = lost != null
                 ? "the archive no longer holds exactly the released rows of the obligation " + lost.id()

@@ -28,15 +28,17 @@ public final class GoneRule {
     /** What the report of a lost release adds about the source. It asks no server, so a table may be empty by now. */
     public static String repairAdvice(Job.Source source, ShardState state) {
         boolean files = state.dataFiles() != null && state.dataFiles() > 0;
-        return files || source.database() != null || hadTable(state)
+        return files || mayHaveTable(source, state)
                 ? ". The source's " + (files && !source.readsDatabase() ? "remaining files" : "database table")
                         + " may still hold the lost rows, so stop deleting the source and restore them from it"
                 : "";
     }
 
-    /** Whether a release has compared a database's table, which the kept job need not name. */
-    private static boolean hadTable(ShardState state) {
-        return state.releases().stream().anyMatch(release -> !release.tables().isEmpty());
+    /** Whether the source names a database's table, or a release has compared one that the kept job does not name. */
+    public static boolean mayHaveTable(Job.Source source, ShardState state) {
+        return source.database() != null
+                || state.releases().stream()
+                        .anyMatch(release -> !release.tables().isEmpty());
     }
 
     /**
@@ -47,6 +49,13 @@ public final class GoneRule {
     public record Loss(List<Obligation> releases, Set<Digest> archived) {
         public boolean mayBeIn(Digest sourceRows) {
             return sourceRows.count() > 0 && !archived.contains(sourceRows);
+        }
+
+        /** A further loss voids the verdict, and with it the waiver. A repeated release only adds an obligation. */
+        public boolean isWaived(Custody custody, String certificate) {
+            return releases.stream()
+                    .map(Obligation::id)
+                    .anyMatch(custody.waivers().namedFor(certificate));
         }
 
         public Refusal refusal() {

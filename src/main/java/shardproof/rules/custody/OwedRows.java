@@ -15,7 +15,7 @@ import shardproof.reconcile.Digest;
  * @param changedFiles names the files that have changed since the last proof, if the shard {@link #differs}
  * @param misread whether some rows give their digest only if Trino's timestamps are read as 0.6.0 read them
  * @param erasing whether the rows give {@code whole} only once the open erasures are carried out
- * @param outdated whether a shard without a release holds rows in whose place an act has put others
+ * @param outdated whether the shard holds rows in whose place an act has put others. A released one must hold just those.
  */
 public record OwedRows(
         int shard,
@@ -53,7 +53,11 @@ public record OwedRows(
 
     /** Whether the shard's rows are outdated, or it is released and all its rows together are those of no obligation or heir. */
     public boolean hasOtherRows() {
-        return outdated || (archiveRows != null && !isWhole() && open.stream().anyMatch(OwedRows::isRelease));
+        return outdated || (archiveRows != null && !isWhole() && isReleased());
+    }
+
+    boolean isReleased() {
+        return open.stream().anyMatch(OwedRows::isRelease);
     }
 
     public OwedRows withChangedFiles(String names) {

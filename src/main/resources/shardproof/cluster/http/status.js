@@ -17,6 +17,7 @@ const KINDS = {
   VERIFIED: { mark: "✓", name: "VERIFIED", advice: "Delete nothing until release has passed." },
   doubt: { mark: "?", name: "VERIFIED, in doubt", advice: "Delete nothing until verify has read the archive again." },
   objected: { mark: "✓!", name: "VERIFIED, with an objection", advice: "Delete nothing. The rows are there, but release refuses." },
+  alarmed: { mark: "!!", name: "stop deleting", advice: "Delete nothing, not even by a saved list. Rows may be lost, or have no other copy." },
   MISMATCH: { mark: "≠", name: "MISMATCH", advice: "Delete nothing. The archive differs from the source." },
   REFUSED: { mark: "!", name: "REFUSED", advice: "Delete nothing. The input allows no verdict." },
   VOID: { mark: "∅", name: "VOID", advice: "Delete nothing. The verdict no longer stands." },
@@ -33,6 +34,7 @@ const COPIES = {
 
 const byId = (id) => document.getElementById(id);
 const count = (number) => number.toLocaleString("en-US");
+const sentence = (text) => (/[.!?]$/.test(text) ? text : `${text}.`);
 const time = (iso) => `${iso.slice(0, 19).replace("T", " ")} UTC`;
 
 /** What each part of the page was last drawn from. */
@@ -125,14 +127,17 @@ async function ask(path, request) {
   });
   const reply = await response.json();
   if (response.status === 401 || response.status === 403) throw new Refused(reply.error);
-  if (!response.ok) throw new Unavailable(`The node says: ${reply.error}`);
+  if (!response.ok) throw new Unavailable(`The node says: ${sentence(reply.error)}`);
   return reply;
 }
 
 function showDeployment(deployment, job) {
   fill("deployment", `Deployment ${deployment.id}`);
   const names = job === undefined || deployment.jobs.includes(job) ? deployment.jobs : [job, ...deployment.jobs];
-  if (hasChanged("jobs", names)) fill("job", names.map((name) => element("option", { value: name }, name)));
+  const alarmed = deployment.jobsWithAlarms ?? [];
+  if (hasChanged("jobs", names, alarmed)) {
+    fill("job", names.map((name) => element("option", { value: name }, name, alarmed.includes(name) && " (alarm)")));
+  }
   byId("job").value = job;
   byId("job-choice").hidden = names.length === 0;
 
@@ -148,7 +153,25 @@ function showDeployment(deployment, job) {
   byId("workers").firstElementChild.scrollTop = scrolled;
 }
 
-function showRun({ progress, comparedAt, auditedAt, lastAudit, note, doubt, restored, warnings, faults, strays, strayCount }) {
+function auditNote({ passed, at, by, archivePath, shardCount, failureCount, failures }, shardsOfJob) {
+  return [
+    (passed ? quiet : alarm)(
+      `The last audit ${passed ? "passed" : "did not pass"} at ${time(at)} (${by}). `,
+      `It covered ${count(shardCount)} of ${count(shardsOfJob)} shards, in `, code(archivePath), "."),
+    failures.map((each) => element("p", { className: "cause" },
+      `Shard ${each.shard} was ${each.verdict}: `, each.code && [code(each.code), ": "], each.reason)),
+    failureCount > failures.length && quiet(`${count(failureCount - failures.length)} more did not pass.`),
+  ];
+}
+
+function erasureNote({ id, reason, rowsLeft, auditedAt }) {
+  const left = !auditedAt ? "An audit counts the rows left to erase."
+    : rowsLeft === undefined ? "Its selector is not in this work store, so finish it, or run the same erase again."
+    : `Rows left to erase at ${time(auditedAt)}: ${count(rowsLeft)}.`;
+  return warning("The erasure ", code(id), reason && ` (${reason})`, " is open. ", left);
+}
+
+function showRun({ shards, progress, comparedAt, auditedAt, lastAudit, erasures, note, doubt, restored, warnings, faults, strays, strayCount }) {
   fill("phase", progress ? `Running: ${progress.phase}` : "No run under way");
   Object.assign(byId("bar"), { hidden: !progress, max: progress?.totalBytes || 1, value: progress?.bytes ?? 0 });
   fill("figures", figures({
@@ -162,16 +185,15 @@ function showRun({ progress, comparedAt, auditedAt, lastAudit, note, doubt, rest
     "Scratch read in this phase": progress?.activity.scratchBytes ? bytes(progress.activity.scratchBytes) : undefined,
     "Time left": progress && (progress.secondsLeft === undefined ? "not known" : duration(progress.secondsLeft)),
     "Stores last compared with the verdicts": comparedAt ? time(comparedAt) : "never",
-    "Last passed audit of all shards": auditedAt ? time(auditedAt) : "never",
+    "Last passed audit of all that was owed": auditedAt ? time(auditedAt) : "never",
   }));
   const files = (title, total, names) => total > 0
     && [element("h3", {}, `${title}: ${count(total)}`), table(["File"], names, (name) => [code(name)], total)];
-  if (!hasChanged("notes", progress?.stalled, lastAudit, note, doubt, restored, warnings, faults, strays, strayCount)) return;
+  if (!hasChanged("notes", progress?.stalled, shards.length, lastAudit, erasures, note, doubt, restored, warnings, faults, strays, strayCount)) return;
   fill("notes",
     progress?.stalled && warning(`Stalled: ${progress.stalled}`),
-    lastAudit && (lastAudit.passed ? quiet : alarm)(
-      `The last audit ${lastAudit.passed ? "passed" : "did not pass"} at ${time(lastAudit.at)} (${lastAudit.by}). It read `,
-      code(lastAudit.archivePath), "."),
+    lastAudit && auditNote(lastAudit, shards.length),
+    erasures?.map(erasureNote),
     warnings?.map((text) => warning(text)),
     note && warning(note),
     restored && warning("This cluster's ledger has been restored or recovered, so it may lack releases of any job."),
@@ -180,9 +202,10 @@ function showRun({ progress, comparedAt, auditedAt, lastAudit, note, doubt, rest
     files("Source files of no shard", strayCount, strays));
 }
 
-/** A released shard whose verdict has since changed shows that verdict, and its release as a second mark. */
+/** A released shard whose verdict has since changed shows that verdict, and its release as a second mark. No shard with an alarm looks safe. */
 function kindsOf(shard, doubt) {
-  const kind = shard.verdict === "VERIFIED" && doubt ? "doubt" : isObjected(shard) ? "objected" : shard.verdict;
+  const kind = shard.alarms && shard.verdict !== "MISMATCH" ? "alarmed"
+    : shard.verdict === "VERIFIED" && doubt ? "doubt" : isObjected(shard) ? "objected" : shard.verdict;
   if (kind === "VERIFIED" && shard.released) return ["released"];
   return wasReleased(shard) ? [kind, "ever-released"] : [kind];
 }
@@ -193,6 +216,9 @@ const differsSinceRelease = (shard) => shard.mismatchedSinceRelease || (wasRelea
 const isObjected = (shard) => shard.verdict === "VERIFIED" && shard.code !== undefined;
 const mustStay = (key) =>
   key.kind === "misplaced" && key.misplacedIn !== "archive" && key.sourceFiles.length > 0 && key.archiveCopy !== "equal";
+const hasErasedRows = (shard) => shard.obligations.some((owed) => owed.rowsAfterErasures !== undefined);
+const keepArchive = (shards) =>
+  `Stop deleting, and remove nothing from the archive${shards.some(hasErasedRows) ? " except erased rows that have come back: delete those again" : ""}.`;
 const hasLateFiles = (shard) => wasReleased(shard) && !shard.released;
 
 function totals(shards) {
@@ -210,19 +236,34 @@ function named(shards) {
   return `${shards.length === 1 ? "shard" : "shards"} ${numbers}${more > 0 ? ` and ${count(more)} more` : ""}`;
 }
 
+const alarmText = (each) => [code(each.code), ": ", sentence(each.reason)];
+
+function outsideRange(shards) {
+  const sum = (field) => shards.reduce((rows, shard) => rows + (shard[field] ?? 0), 0);
+  return warning(
+    `Source rows outside the range, which no verdict here covers: ${count(sum("sourceRowsOutside"))}, in ${named(shards)}. `,
+    "The files that hold them must stay.",
+    sum("sourceRowsNull") > 0 && ` No range can cover the ${count(sum("sourceRowsNull"))} with NULL in the range's column.`);
+}
+
 /** What the shards have in common, worst first. */
 function showFindings(shards) {
   const lost = shards.filter(hasLostRelease);
   const differing = shards.filter((shard) => differsSinceRelease(shard) && !hasLostRelease(shard));
+  const alarms = [...Map.groupBy(
+    shards.flatMap(({ shard, alarms = [] }) => alarms.map((each) => ({ shard, ...each }))), (each) => each.code).values()];
+  const ranged = shards.filter((shard) => shard.sourceRowsOutside > 0);
   const late = shards.filter(hasLateFiles);
   const offending = totals(shards.filter((shard) => shard.verdict === "MISMATCH"));
   const causes = [...Map.groupBy(
     shards.filter((shard) => shard.reason && (isObjected(shard) || ["VOID", "REFUSED"].includes(shard.verdict))),
     (shard) => `${shard.verdict}: ${shard.reason}`)].toSorted((a, b) => b[1].length - a[1].length);
   fill("findings",
-    lost.length > 0 && alarm(`Released rows were not found in the archive:  ${named(lost)}. Stop deleting, and remove nothing from the archive.`),
-    differing.length > 0 && warning(`MISMATCH after a release, and not VERIFIED since: ${named(differing)}. Stop deleting, and remove nothing from the archive.`),
+    lost.length > 0 && alarm(`Released rows were not found in the archive:  ${named(lost)}. ${keepArchive(lost)}`),
+    alarms.map((group) => alarm(`Stop deleting the source of ${named(group)}. Shard ${group[0].shard}: `, alarmText(group[0]))),
+    differing.length > 0 && warning(`MISMATCH after a release, and not VERIFIED since: ${named(differing)}. ${keepArchive(differing)}`),
     late.length > 0 && warning(`Source files came after the release, and must stay: ${named(late)}.`),
+    ranged.length > 0 && outsideRange(ranged),
     offending && element("p", {}, `Offending keys: ${offending}.`),
     causes.slice(0, MAX_CAUSES).map(([cause, group]) => element("p", { className: "cause" }, `${count(group.length)} ${cause}`)),
     causes.length > MAX_CAUSES && quiet(`The first ${MAX_CAUSES} of ${count(causes.length)} causes. Each shard gives its own.`));
@@ -309,7 +350,7 @@ function offender({ kind, key, sourceFiles, archiveFiles, archiveCopy, columns, 
     names.length >= MAX_FILES_OF_A_KEY && `More ${side} files may hold it.`,
   ];
   return [kind, [
-    code(values.map(([column, value]) => `${column}=${JSON.stringify(value)}`).join(" ")),
+    values.map(([column, value]) => code(value === null ? `${column}=NULL` : `${column}="${value}"`)),
     mustStay({ kind, sourceFiles, archiveCopy, misplacedIn })
       ? alarm(COPIES[archiveCopy] ?? "no copy in the archive is known: keep this row")
       : misplacedIn === "archive"
@@ -339,6 +380,7 @@ function offenders(shard, keyColumns) {
 
 function certificate(job, shard, envelope) {
   if (shard.verdict !== "VERIFIED") return quiet("None: only a VERIFIED shard has one.");
+  if (shard.alarms) return quiet("None is offered while the shard has an alarm.");
   const payload = Uint8Array.from(atob(envelope ? JSON.parse(envelope).payload : ""), (byte) => byte.charCodeAt(0));
   const text = new TextDecoder().decode(payload);
   if (!text.includes(shard.manifest.replace("sha256:", ""))) {
@@ -354,32 +396,46 @@ function certificate(job, shard, envelope) {
   ];
 }
 
+function owedRows({ rows, rowsAfterErasures }) {
+  const recorded = rows === undefined ? "not known" : count(rows);
+  return rowsAfterErasures === undefined ? recorded : `${count(rowsAfterErasures)} after erasures (${recorded} before)`;
+}
+
 function showShard({ name, doubt, shard, keyColumns, events, envelope }) {
   const kinds = kindsOf(shard, doubt);
   fill("shard",
     element("h2", {}, `Shard ${shard.shard}`, badge(kinds[0]), kinds[1] && !hasLostRelease(shard) && badge(kinds[1])),
     hasLostRelease(shard)
-      ? alarm("This shard was released, so its source may be gone, and its released rows were not found. Remove nothing from the archive.")
+      ? alarm("This shard was released, so its source may be gone, and its released rows were not found. ", keepArchive([shard]))
       : element("p", {}, KINDS[kinds[0]].advice),
+    shard.alarms?.map((each) => alarm(alarmText(each))),
+    shard.sourceRowsOutside > 0 && outsideRange([shard]),
     hasLateFiles(shard) && warning("Its source has taken files that no release covers."),
     shard.reason && warning(shard.code && [code(shard.code), ": "], shard.reason),
     element("dl", { className: "figures" }, figures({
       "Source files": shard.sourceFiles?.toLocaleString("en-US"),
       Releases: shard.releases?.toLocaleString("en-US"),
-      "Released files not yet deleted": shard.releasedFilesLeft?.toLocaleString("en-US"),
+      [shard.alarms || hasLostRelease(shard) ? "Released files that must now stay" : "Released files not yet deleted"]:
+        shard.releasedFilesLeft?.toLocaleString("en-US"),
     })),
-    shard.manifest && element("h3", {}, shard.voided ? `The voided verdict, which was ${shard.voided}` : "The verdict"),
+    shard.manifest && element("h3", {}, shard.voided ? `The voided verdict, which was ${shard.voided}` : `The verdict: ${shard.verdict}`),
+    shard.topUp && quiet("This is a top-up: the source has only the later rows, and the archive has the earlier ones too."),
+    hasErasedRows(shard) && quiet("Erasures have changed what the archive owes. The obligations below say how many rows are left."),
     element("dl", { className: "figures" }, figures({
       "Source rows": shard.sourceRows?.toLocaleString("en-US"),
       "Archive rows": shard.archiveRows?.toLocaleString("en-US"),
       Manifest: shard.manifest && code(shard.manifest),
     })),
     offenders(shard, keyColumns),
+    shard.damaged?.length > 0 && [
+      element("h3", {}, "Tenants whose rows were not those that are owed"),
+      table(["Tenant", "Rows owed", "Rows found"], shard.damaged,
+        (tenant) => [code(tenant.value), count(tenant.expectedRows), count(tenant.foundRows)])],
     element("h3", {}, "Obligations"),
     shard.obligations.length === 0
       ? quiet("None: no source of this shard has been cleared for deletion.")
       : element("div", { id: "obligations" }, table(["Kind", "Rows", "State", "Id, and the archive that last held its rows"], shard.obligations,
-        (owed) => [owed.kind, owed.rows === undefined ? "not known" : count(owed.rows), owed.state, [code(owed.id), code(owed.home)]])),
+        (owed) => [owed.kind, owedRows(owed), owed.state, [code(owed.id), code(owed.home)]])),
     element("h3", {}, "History"),
     events.length === 0 ? quiet("Nothing yet.") : element("div", { id: "history" },
       table(["When", "What, who asked, and why"], events.toReversed(),

@@ -1,0 +1,192 @@
+package shardproof.control;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import shardproof.api.JobStatus;
+import shardproof.api.ShardStatus;
+import shardproof.api.ShardStatus.Alarm;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
+import shardproof.control.release.LossStep;
+import shardproof.control.service.ShardViews;
+import shardproof.ledger.JobState;
+import shardproof.reconcile.Verdict;
+import shardproof.rules.Decision;
+import shardproof.rules.PlaceRule;
+import shardproof.rules.Release;
+import shardproof.rules.ShardState;
+import shardproof.rules.custody.Act;
+import shardproof.rules.custody.AdviceRule;
+import shardproof.rules.custody.AuditReport;
+import shardproof.rules.custody.AuditRule;
+import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.FailedAudits;
+import shardproof.rules.custody.FailedAudits.Failure;
+import shardproof.rules.custody.GoneRule;
+import shardproof.rules.custody.Obligation;
+
+/** What a job's obligations, acts and audits add to its verdicts. */
+final class CustodyView {
+    /** Each shard's damaged tenants take a read of the work store. */
+    private static final int MAX_SHARDS_WITH_TENANTS = 20;
+
+    private final JobState job;
+    private final Custody custody;
+    private final List<Custody> custodies;
+    private final FailedAudits audits;
+    private final SortedMap<Integer, Failure> failures;
+    private final Set<String> acceptedLosses;
+
+    /** {@code custodies} are those of all jobs. */
+    CustodyView(JobState job, List<Custody> custodies) {
+        this.job = job;
+        this.custodies = custodies;
+        custody = job.custody();
+        audits = new FailedAudits(job.job(), new PlaceRule(job.job(), job.pins()));
+        failures = audits.standing(job.audits());
+        acceptedLosses = LossStep.unproved(custody, custodies);
+    }
+
+    /** {@code evidence} reads an object by its name, unless that is lost or not wanted. */
+    JobStatus addTo(JobStatus status, Function<String, Optional<byte[]>> evidence) {
+        Set<Integer> withTenants = status.shards().stream()
+                .map(ShardStatus::shard)
+                .filter(shard -> failure(shard) != null)
+                .limit(MAX_SHARDS_WITH_TENANTS)
+                .collect(Collectors.toSet());
+        JobStatus shown = status.withShards(status.shards().stream()
+                        .map(this::addTo)
+                        .map(shard -> withTenants.contains(shard.shard())
+                                ? shard.withDamaged(ShardViews.damaged(
+                                        requireNonNull(failure(shard.shard())).report(), shard.shard(), evidence))
+                                : shard)
+                        .toList())
+                .withAudits(
+                        job.auditedAt(),
+                        job.audits().isEmpty()
+                                ? null
+                                : ShardViews.summary(job.audits().getLast()));
+        return custody.erasures().isEmpty()
+                ? shown
+                : shown.withErasures(custody.erasures().stream()
+                        .map(open -> erasure(open.id()))
+                        .toList());
+    }
+
+    /** Whether any shard has an alarm, or lacks released rows. */
+    boolean hasAlarm() {
+        return custody.open().stream().anyMatch(owed -> owed.state() == Obligation.State.UNPROVED)
+                || Stream.concat(failures.keySet().stream(), custody.shards().stream())
+                        .anyMatch(shard -> !alarms(shard).isEmpty());
+    }
+
+    private ShardStatus addTo(ShardStatus shard) {
+        ShardStatus shown = shard.withObligations(ShardViews.obligations(custody.of(shard.shard()), custody))
+                .withAlarms(alarms(shard.shard()));
+        return shard.verdict() == Verdict.MISMATCH && AdviceRule.namesEnded(job.shard(shard.shard()), custodies)
+                ? shown.withReason(
+                        shard.reason() + ". That obligation has ended since, so verify again for today's advice")
+                : shown;
+    }
+
+    private List<Alarm> alarms(int shard) {
+        Failure failure = failure(shard);
+        return Stream.of(lastCopy(shard), failure == null ? unproved(shard) : alarmOf(failure))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** The gate's refusal after an accepted loss, as far as the ledger can tell without a look at the source. */
+    private @Nullable Alarm lastCopy(int shard) {
+        if (acceptedLosses.isEmpty() || shard >= job.shards().size()) {
+            return null;
+        }
+        ShardState state = job.shard(shard);
+        Release release = state.release();
+        if (release == null) {
+            return null;
+        }
+        Decision.Source source =
+                requireNonNullElse(state.verifiedBasis(), release.basis()).source();
+        GoneRule.Loss loss = GoneRule.lossOf(custody, acceptedLosses, shard, source);
+        String certificate = state.statement();
+        if (loss == null || (certificate != null && loss.isWaived(custody, certificate))) {
+            return null;
+        }
+        boolean inFiles = loss.mayBeIn(source.rows())
+                && !Long.valueOf(0).equals(job.trails().of(shard).deletableFiles(source, state.dataFiles()));
+        // Only the gate reads a table, so one may hold the rows until a release has passed after the loss.
+        boolean inTable = GoneRule.mayHaveTable(job.job().sources().get(shard), state)
+                && loss.releases().stream()
+                        .anyMatch(owed -> acceptedLosses.contains(owed.id())
+                                && release.certificate().equals(owed.certificate()));
+        Refusal refusal = loss.refusal();
+        return inFiles || inTable
+                ? new Alarm(
+                        refusal.code(),
+                        "keep the source, and use no saved list or script of its release: " + refusal.reason())
+                : null;
+    }
+
+    /** The standing failure, unless acts have since ended every obligation that it was about. */
+    private @Nullable Failure failure(int shard) {
+        Failure failure = failures.get(shard);
+        if (failure == null || failure.finding().owedRows() == null) {
+            return failure;
+        }
+        List<String> unproved = failure.finding().unproved();
+        return custody.open(shard).stream().anyMatch(owed -> unproved.isEmpty() || unproved.contains(owed.id()))
+                ? failure
+                : null;
+    }
+
+    /** An audit's advice may not fit what a later erasure or acceptance has left. */
+    private Alarm alarmOf(Failure failure) {
+        AuditReport.Finding finding = failure.finding();
+        Instant ended = Instant.parse(failure.report().at());
+        boolean overtaken = custody.acts().stream()
+                .anyMatch(act -> act.type() == Act.Type.ERASE
+                        && Instant.parse(act.at()).isAfter(ended)
+                        && !Collections.disjoint(act.obligations(), finding.unproved()));
+        return new Alarm(
+                requireNonNullElse(finding.code(), Code.UNSPECIFIED),
+                "the shard has passed no audit since that of %s found it %s: %s"
+                        .formatted(
+                                failure.report().at(),
+                                finding.verdict(),
+                                overtaken ? "erase has changed what it owes since, so audit again" : finding.reason()));
+    }
+
+    private @Nullable Alarm unproved(int shard) {
+        List<Obligation> unproved = custody.open(shard).stream()
+                .filter(owed -> owed.state() == Obligation.State.UNPROVED)
+                .toList();
+        if (unproved.isEmpty() || unproved.stream().anyMatch(owed -> owed.kind() == Obligation.Kind.RELEASE)) {
+            return null;
+        }
+        Refusal refusal = AuditRule.unproved(unproved);
+        return new Alarm(refusal.code(), refusal.reason());
+    }
+
+    /** With the rows that the last audit of the job's own archive has counted. */
+    private JobStatus.OpenErasure erasure(String id) {
+        return job.audits().reversed().stream()
+                .filter(audits::readOwnArchive)
+                .flatMap(report -> ShardViews.erasures(report, custody).stream())
+                .filter(open -> open.id().equals(id))
+                .findFirst()
+                .orElseGet(() -> new JobStatus.OpenErasure(id, null, ShardViews.reasonOf(id, custody), null));
+    }
+}
