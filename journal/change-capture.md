@@ -1,5 +1,7 @@
 # Change capture and the guarded script
 
+[Later fixes](database-guards.md) have replaced several of these decisions.
+
 **Problem.** Many archives are fed by change capture from the very table that is being emptied. The script's `DELETE` would travel the same way, and a sink that mirrors
 deletions would remove the only other copy. No server knows where its changes go.
 

@@ -1,5 +1,7 @@
 # A release compares the database
 
+[Later fixes](database-guards.md) have replaced several of these decisions.
+
 **Problem.** [The readers](reading-databases.md) compared a table in one pass on one connection. A shard has billions of rows, so its read takes hours, outlives
 nodes, and shares its server with other shards. And once the script has deleted its first slice, the table no longer has the certified digest, yet a release must be repeatable.
 

@@ -48,7 +48,8 @@ final class ReleaseCommand extends GateCommand {
             paramLabel = "NAME",
             description =
                     "A publication, replication slot or event trigger that the script may set off, because it"
-                            + " cannot reach the archive. The name standby-slots stands for all slots on standbys. Can be repeated.")
+                            + " cannot reach the archive. The name standby-slots stands for all slots on standbys."
+                            + " Also name a foreign key, trigger or rule that you will remove before the script runs. Can be repeated.")
     private List<String> allowed = new ArrayList<>();
 
     @Override

@@ -324,8 +324,8 @@ class DatabaseSourceTest extends OnNotes {
     }
 
     @ParameterizedTest
-    @CsvSource({"others, 0", "public.NOTES, 1"})
-    void onlyTheSameTableCanHoldTheLastCopyOfAnotherJobsColumn(String table, int exitCode) throws Exception {
+    @ValueSource(strings = {"others", "public.NOTES"})
+    void aTableOfAnyNameMayHoldTheLastCopyOfAnotherJobsColumn(String table) throws Exception {
         admin.execute("CREATE TABLE others AS TABLE notes; ALTER TABLE others ADD PRIMARY KEY (id)");
         describeSource("");
         String whole = Files.readString(jobFile);
@@ -333,6 +333,8 @@ class DatabaseSourceTest extends OnNotes {
                 jobFile, whole.replace("name: notes", "name: earlier").replace("table: notes", "table: " + table));
         certify();
         Files.move(root.resolve("archive"), root.resolve("moved"));
+        Path earlier = Files.writeString(
+                root.resolve("earlier.yaml"), Files.readString(jobFile).replace("archive/", "moved/"));
 
         Files.writeString(
                 jobFile,
@@ -340,8 +342,11 @@ class DatabaseSourceTest extends OnNotes {
                         .replace("table: notes,", "table: notes, uncompared: [body]")
                         .replace("archive/", "moved/, uncompared: [body]"));
         verify(0);
-        run("certificate", jobFile, "--shards", 0, "--out", root.resolve("narrow"))
-                .expect(exitCode);
+        Object[] certificate = {"certificate", jobFile, "--shards", 0, "--out", root.resolve("narrow")};
+        run(certificate).expect(1);
+
+        run("verify", earlier).expect(0);
+        run(certificate).expect(0);
     }
 
     private JsonNode verify(int exitCode) {
