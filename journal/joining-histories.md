@@ -24,7 +24,7 @@ gives up its heirs and the files of its last proofs. If both lead, all remainder
 - **Only the leader's heirs survived.** If its erasure is still open, a top-up that the older ledger has verified since is sound, and may be the only proof after a compaction. Such heirs stay. If the erasure is closed, they go, and obligations that the leader has never seen are outdated.
 - **Homes were left alone.** A home names the files of the last proof, which may hold only a remainder that has since been withdrawn. So they go with the heirs. Which archive is the later one needed an order too. The acts do not give one, and a path can be left and taken again, so custody counts its moves.
 - **Generations travelled** in an open erasure, and named other verdicts in a new ledger.
-- **A withdrawal stayed in its job.** A restore now applies it to every job that still has the erasure open.
+- **A withdrawal stayed in its job.** A restore now applies it to every job. One that has closed the erasure loses the remainders of its shards, until its own bundle brings the right ones.
 
 ## History
 
@@ -34,11 +34,12 @@ written, since old entries must replay as they did and the log prints them. A le
 
 ## What is left
 
-- If one job's bundle has a withdrawal, and the older ledger has closed that erasure for another job, the other job's remainders stay until its own bundle is restored.
-- A ledger that 0.7.0 has already mixed has the same acts as the bundle, so nothing shows which remainder is stale.
+- In a ledger that 0.7.0 has already mixed, nothing but the bundle shows which remainder is stale. Restoring it again removes that, unless the job has had an erasure since. Dropping at the upgrade each remainder
+  that no standing act explains would be wrong, since a withdrawal can leave a sound one.
+- A restore keeps the job's hash key, because released digests cannot be made again and all shards of a job share one key. After a theft, the manual now says to go on under new job names.
 - A shelved act no longer names its obligations, so in a fork it counts for every shard that has a remainder.
 
 ## The property
 
 `RandomRestoresTest` plays nine steps of erasures, withdrawals, losses, acceptances and top-ups, puts back any earlier state, runs commands, and restores real bundles in any order.
-It then audits every archive of the story with both the ledger and the latest bundle.
+It then audits every archive of the story with both the ledger and the latest bundle. Before the change 4 of its 8 seeds failed, and after it 70 seeds passed.

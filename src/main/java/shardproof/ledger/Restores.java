@@ -63,9 +63,14 @@ record Restores(Jobs jobs) {
     /** Jobs share erasures, and one job's bundle may be newer than what the ledger knows of another. */
     private void spreadWithdrawals() {
         for (Act act : jobs.lasting().flatMap(job -> job.owed().acts().stream()).toList()) {
-            jobs.lasting()
-                    .filter(job -> RestoreRule.withdrawsOpenErasure(act, job.owed()))
-                    .forEach(job -> job.end(act));
+            for (JobLedger job : jobs.lasting().toList()) {
+                if (RestoreRule.withdrawsClosedErasure(act, job.owed())) {
+                    job.custody.owed = RestoreRule.reopening(job.owed(), act);
+                    job.distrust("an erasure was withdrawn", new Command.Stamp(act.by(), act.at()));
+                } else if (RestoreRule.withdrawsOpenErasure(act, job.owed())) {
+                    job.end(act);
+                }
+            }
         }
     }
 

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.certificate.ActRecord;
 import shardproof.common.BadInputException;
+import shardproof.common.KnownBug;
 import shardproof.reconcile.Verdict;
 
 /** A ledger and a bundle know different parts of a job's acts. */
@@ -35,6 +36,50 @@ class RestoredActsTest extends OnRestores {
         assertThat(findings()).isEqualTo(FIRST_DIFFERS);
         site.write(archive(3), Row.all(3));
         passes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itAlsoCountsForAnotherJobThatSharedTheErasure(boolean closed) throws Exception {
+        String twin = Site.JOB.replace("name: notes", "name: twin");
+        site.verifyAs(twin);
+        site.deletable(0);
+        site.verifyAs(Site.JOB);
+        site.deletable(1);
+        ActRecord mistake = erase(tenants(3));
+        var backup = new Backup("state");
+        site.delete(archive(3));
+        recorded(withdraw(mistake));
+        Path latest = bundle();
+        backup.putBack();
+        for (String job : closed ? List.of(Site.JOB, twin) : List.<String>of()) {
+            site.write("job.yaml", job);
+            audit();
+        }
+        assertThat(ledger().hasOpenErasures()).isNotEqualTo(closed);
+
+        restore(latest);
+
+        site.write("job.yaml", twin);
+        assertThat(findings()).contains("0 released-rows-differ");
+        site.write(archive(3), Row.all(3));
+        assertThat(findings()).contains("0 VERIFIED");
+    }
+
+    @Test
+    @KnownBug("a restore keeps the job's hash key, which whoever stole a control node's disk knows")
+    void aNewLedgerVerifiesUnreleasedShardsUnderAKeyThatTheOldOneNeverHad() throws Exception {
+        site.verify();
+        site.deletable(0);
+        String stolen = ledger().state("notes").context().hashKey();
+        Path latest = bundle();
+        loseTheState();
+        restore(latest);
+        site.verify();
+        site.certificate(1);
+
+        assertThat(ledger().state("notes").custody().open(1).getFirst().hashKey())
+                .isNotEqualTo(stolen);
     }
 
     @Test

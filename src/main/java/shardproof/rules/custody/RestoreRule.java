@@ -51,11 +51,33 @@ public final class RestoreRule {
                 bundle.follow(ledger, shard);
             } else if (bundleLeads) {
                 ledger.follow(bundle, shard);
+            } else if (bundled.erasures().isEmpty() && bundled.actIds().containsAll(kept.standingErasures())) {
+                ledger.dropStaleRemainders(shard);
             }
         }
         Custody joined = ledger.rest().union(bundle.rest()).pruned();
         forked.removeIf(shard -> joined.open(shard).isEmpty());
         return new Joined(joined, List.copyOf(forked));
+    }
+
+    /** Whether the act withdraws an erasure that this custody has closed instead. */
+    public static boolean withdrawsClosedErasure(Act act, Custody custody) {
+        return act.type() == Act.Type.WITHDRAW
+                && custody.act(act.id()) == null
+                && act.obligations().stream().filter(custody.actIds()::contains).anyMatch(custody::hasClosed);
+    }
+
+    /** Nothing tells a closed erasure's remainders from others, so its shards owe all their rows until the job's own bundle comes. */
+    public static Custody reopening(Custody custody, Act withdrawal) {
+        var side = new Side(custody, custody);
+        for (int shard : custody.shards()) {
+            if (withdrawal.obligations().stream()
+                    .anyMatch(id -> custody.hasClosed(id) && concerns(custody, id, shard))) {
+                side.dropWithProofs(heirs(custody, shard).filter(heir -> heir.remainder() != null), shard);
+                side.outdated.removeAll(idsOf(records(custody, shard)));
+            }
+        }
+        return side.rest().after(withdrawal).pruned();
     }
 
     public static boolean withdrawsOpenErasure(Act act, Custody custody) {
@@ -161,30 +183,53 @@ public final class RestoreRule {
                     leader.further.stream().allMatch(id -> other.erasure(id) != null || !concerns(other, id, shard));
             Set<String> lacking = Sets.difference(remainders(custody, shard), remainders(other, shard));
             drop(heirs(custody, shard).filter(heir -> !onlyOpen || lacking.contains(heir.id())));
-            for (Provable record : records(custody, shard).toList()) {
-                Provable known = other.provable(record.id());
-                if (known != null) {
-                    boolean sameArchive = record.home().isArchiveOf(known.home());
-                    homes.put(
-                            record.id(),
-                            sameArchive ? known.home() : record.home().withNode(null));
+            takeProofs(shard);
+            for (String id : idsOf(records(custody, shard))) {
+                if (other.provable(id) == null && !onlyOpen) {
+                    outdated.add(id);
+                } else if (other.provable(id) != null && !leader.undone.isEmpty()) {
                     // The mark may come from the erasure that the leader has withdrawn.
-                    if (!leader.undone.isEmpty()) {
-                        outdated.remove(record.id());
-                    }
-                } else if (!onlyOpen) {
-                    outdated.add(record.id());
+                    outdated.remove(id);
                 }
             }
         }
 
-        /** No digest of either side is what both sides' acts leave. The files of a last proof may have held only a remainder. */
+        /** Takes the other side's word for the files that gave each record's last proof. */
+        private void takeProofs(int shard) {
+            for (Provable record : records(custody, shard).toList()) {
+                Home known =
+                        requireNonNullElse(other.provable(record.id()), record).home();
+                homes.put(
+                        record.id(),
+                        record.home().isArchiveOf(known) ? known : record.home().withNode(null));
+            }
+        }
+
+        /** No digest of either side is what both sides' acts leave. */
         void giveUp(int shard) {
-            drop(heirs(custody, shard).filter(heir -> heir.remainder() != null));
-            records(custody, shard).forEach(record -> {
-                homes.put(record.id(), record.home().withNode(null));
-                outdated.add(record.id());
-            });
+            dropWithProofs(heirs(custody, shard).filter(heir -> heir.remainder() != null), shard);
+            outdated.addAll(idsOf(records(custody, shard)));
+        }
+
+        /** Before format 10, a restore left remainders that the bundle's acts had removed. The same bundle tells them. */
+        void dropStaleRemainders(int shard) {
+            List<Heir> stale = heirs(custody, shard)
+                    .filter(heir ->
+                            heir.remainder() != null && heir.of().stream().allMatch(id -> other.provable(id) != null))
+                    .filter(heir ->
+                            records(other, shard).noneMatch(heir::hasRowsOf) && other.provable(heir.id()) == null)
+                    .toList();
+            if (!stale.isEmpty()) {
+                drop(stale.stream());
+                takeProofs(shard);
+            }
+        }
+
+        /** The files of a last proof may have held only such a remainder. */
+        void dropWithProofs(Stream<Heir> remainders, int shard) {
+            drop(remainders);
+            records(custody, shard)
+                    .forEach(record -> homes.put(record.id(), record.home().withNode(null)));
         }
 
         Custody rest() {

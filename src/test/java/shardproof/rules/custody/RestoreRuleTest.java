@@ -26,6 +26,17 @@ class RestoreRuleTest {
         assertThat(RestoreRule.join(joined, bundled).custody()).isEqualTo(joined);
     }
 
+    @Test
+    void restoringABundleAgainRemovesTheRemainderThatAnEarlierVersionLeftBesideIt() {
+        Heir current = Heir.remainder("current", RELEASE, new Digest(2, 1, 1), RELEASE.home(), Remainder.NONE);
+        Heir stale = Heir.remainder("stale", RELEASE, new Digest(4, 1, 1), RELEASE.home(), Remainder.NONE);
+        Custody bundled = Custody.of(List.of(RELEASE), List.of(current));
+
+        assertThat(RestoreRule.join(Custody.of(List.of(RELEASE), List.of(stale, current)), bundled)
+                        .custody())
+                .isEqualTo(bundled);
+    }
+
     private static Heir heir(String id, long rows, String of) {
         return new Heir(
                 id,
