@@ -8,7 +8,7 @@ So each digest that an act had not examined stayed good, and an archive of that 
 ## The rule
 
 The default is now the other way round. An act outdates every record of its shards, except those that it has seen to be unaffected. The leader works out the ids (`OutdatingRule`), and the ledger only stores them.
-An outdated digest still proves that nothing is lost, but it is no whole shard and no base. A later record with the same digest admits it again.
+An outdated digest still proves that nothing is lost, but it is no whole shard and no base. Only a later act that has the same rows admits it again.
 
 | When to work out an erasure's ids | Why it lost or won |
 |---|---|
@@ -23,7 +23,7 @@ The finishing job names the outdated ids, and not the current ones. Otherwise a 
 
 Marking was not enough for `erase --gone`. A release was proved by its first remainder, and that by a later top-up, so a whole export without the restored rows would still have been VERIFIED.
 An acceptance therefore stands in directly for all obligations that it proves, and their earlier remainders are dropped with the verdicts that rest on them.
-It does not reach through a verdict that holds only an open erasure's remainder, since a withdrawal must owe those rows again. One that a withdrawal would drop outdates nothing until that erasure closes.
+It does not reach through a verdict that holds only an open erasure's remainder, since a withdrawal must owe those rows again. 
 
 0.7.0 let a record stand beside a remainder with more rows, so that adopted late rows could still be topped up. That guess is gone, for old ledgers too. Two rules replace it:
 
@@ -32,7 +32,17 @@ It does not reach through a verdict that holds only an open erasure's remainder,
 
 The remainder now also remembers its files, by which it is picked once late rows arrive. That ended the known issue of an erasure after an accepted loss beside an uncompared row.
 
+## Wrong guesses
+
+The random operator, with an oracle that puts earlier archives back, found both of these.
+
+- An acceptance that a withdrawal would drop at first outdated nothing, to keep a way back. The earlier remainder then passed the loss of restored rows for as long as the erasure was open. Such a shard now has to be accepted again after the withdrawal.
+- A fresh verdict at first admitted a digest again, as in 0.7.0. But a kept export equals a backup with the erased rows, so a scheduled `verify` silenced the audit.
+
 ## What stays
+
+An export that has the erased rows and also new ones gives a new digest, which passes.
+
 
 A shard without a release may gain rows, so its digest does not show a part of the erased rows. If it has gained any, the audit counts those with the verified keys, and fails if they are more than the remainder has.
 That needs the key index, and can miss them beside verified late rows. Telling them always would need the selector, which is deleted on purpose.

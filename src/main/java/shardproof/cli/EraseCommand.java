@@ -94,7 +94,7 @@ final class EraseCommand extends ActCommand {
             if (act.obligations().isEmpty()) {
                 return List.of("Nothing that you named had changed.");
             }
-            String audit = "Run audit to see whether anything else differs.";
+            String audit = "Verify any late rows again, and run audit to see whether anything else differs.";
             return act.unproved().isEmpty()
                     ? List.of(audit)
                     : List.of(

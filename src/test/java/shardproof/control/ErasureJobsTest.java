@@ -207,6 +207,12 @@ class ErasureJobsTest extends OnErasures {
     }
 
     @Test
+    void aMigratedJobMayBeNamedWhileItsOldFilesAreThere() throws Exception {
+        releaseInto("workspace", "body");
+        assertThat(recorded(askAmong(tenants(3), "notes")).rows()).isEqualTo(3);
+    }
+
+    @Test
     void butOneAfterTheRowsWereCopiedBackDoes() throws Exception {
         migrate("workspace", "body");
         for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {

@@ -161,6 +161,50 @@ class OutdatedRowsTest extends OnErasures {
         fails();
     }
 
+    @Test
+    void anExportThatWasKeptAdmitsNoErasedRowAgain() throws Exception {
+        site.verify();
+        site.check(0, null);
+        erase(tenants(3));
+        site.delete(archive(3));
+        passes();
+        site.write(archive(3), Row.all(3));
+        site.verify();
+        assertThat(site.check(0, null).refusal()).isNull();
+        fails();
+        accept(false);
+        passes();
+    }
+
+    @Test
+    void restoredRowsAreOwedAlthoughAnErasureIsOpen() throws Exception {
+        releaseAll();
+        passes();
+        site.delete(archive(3));
+        accept(true);
+        erase(matching("body", "body 0/1", "body 1/1"));
+        site.write(archive(0), Row.range(0, 2, 3));
+        erase(setting(matching("id", 2), "title", null));
+        site.write(archive(3), Row.all(3));
+        accept(true);
+        assertThat(new Auditor(site).findings()).isEqualTo(PASSED);
+        site.write(archive(0), Row.all(0));
+        site.delete(archive(3));
+        fails();
+    }
+
+    @Test
+    void anAcceptanceOutlastsAColumnThatWasAddedForAWhile() throws Exception {
+        releaseAll();
+        site.verifyAs(Site.JOB.replace("body: string", "body: string, priority: int") + "defaults: {priority: 0}");
+        site.delete(archive(3));
+        accept(false);
+        site.verifyAs(Site.JOB);
+        passes();
+        site.write(archive(0) + "-4", Row.range(0, 4, 4));
+        fails();
+    }
+
     private void check() throws IOException {
         site.verify(0);
         assertThat(site.check(0, null).refusal()).isNull();

@@ -152,6 +152,15 @@ class RepeatedActTest extends OnErasures {
         Site.await(() -> !Files.exists(selector));
     }
 
+    @Test
+    void withoutTheirSelectorsNeitherOfTwoErasuresClosesBeforeItHasBegun() throws Exception {
+        releaseAll();
+        erase(tenants(3));
+        erase(setting(tenants(0), "body", null));
+        site.delete("state/work/scratch");
+        assertThat(audit().erasures()).hasSize(2);
+    }
+
     private Request<Reply.Acted> named(Selection rows, boolean gone) {
         return new Request.Named<>(
                 "ticket", new Request.Erase(site.job(), "a request", rows, gone, List.of(), false, Map.of()));

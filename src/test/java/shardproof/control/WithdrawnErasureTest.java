@@ -160,4 +160,20 @@ class WithdrawnErasureTest extends OnErasures {
         site.write(archive(3), Row.range(3, 2, 3));
         assertThat(damaged()).containsExactly("3 3 2");
     }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 1})
+    void aSelectedLateRowWasVerifiedBeforeAndDuringIt(int left) throws Exception {
+        releaseAll();
+        writeLate(3, 4);
+        site.verify();
+        ActRecord mistake = erase(tenants(3));
+        site.write(archive(3), Row.range(3, 1, left).reversed());
+        assertThat(site.verify().shards().getFirst().topUp()).isNotNull();
+        recorded(withdraw(mistake));
+        site.write(archive(3), Row.all(3));
+        passes();
+        site.write(archive(3) + "-twice", Row.range(3, 4, 4));
+        assertThat(audit().lastAudit().passed()).isFalse();
+    }
 }

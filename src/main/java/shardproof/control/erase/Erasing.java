@@ -49,7 +49,6 @@ import shardproof.rules.custody.ActRule;
 import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.MoveRule;
-import shardproof.rules.custody.Obligation;
 import shardproof.task.Result;
 import shardproof.task.StoredSelector;
 
@@ -143,16 +142,20 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
     /** Why no archive need be looked at. {@code jobs} is null under {@code --gone}. */
     private @Nullable Refusal refusalOf(Request.Erase request, @Nullable ErasureJobs jobs) {
         JobState own = ledger.state(request.job().name());
+        if (isVacated(own)) {
+            return ErasureRule.moved(own.custody().open().getLast());
+        }
         if (jobs == null) {
-            List<Obligation> open = own.custody().open();
-            return !open.isEmpty() && open.stream().allMatch(MoveRule.hasLeft(own.job(), ledger.custodies()))
-                    ? ErasureRule.moved(open.getLast())
-                    : null;
+            return null;
         }
         if (request.jobs().isEmpty() && !jobs.similar().isEmpty()) {
             return ErasureRule.unnamed(own.job().name(), jobs.similar());
         }
         return jobs.missed(ledger.custodies()).map(ErasureRule::moved).orElse(null);
+    }
+
+    private boolean isVacated(JobState job) {
+        return MoveRule.isVacated(job.job(), job.custody(), ledger.custodies());
     }
 
     /** Empty if another attempt may do better. */
@@ -201,7 +204,7 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
     private CompletableFuture<Void> subtract(
             ErasureJobs jobs, Caller caller, boolean upkeep, Function<ScannedArchive, Announcement> announce) {
         String first = jobs.names().getFirst();
-        return Futures.inTurn(jobs.all(), job -> {
+        return Futures.inTurn(jobs.all().stream().filter(job -> !isVacated(job)).toList(), job -> {
             String name = job.job().name();
             Function<ScannedArchive, CompletableFuture<Void>> step = announce.andThen(each -> each.examine()
                     .thenCompose(examined -> each.subtractOwn(ledger.state(name)))

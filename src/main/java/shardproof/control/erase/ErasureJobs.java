@@ -53,9 +53,9 @@ record ErasureJobs(List<JobState> all, List<String> similar, Selector selector) 
         List<JobState> all = new ArrayList<>(named);
         List<JobState> similar = new ArrayList<>();
         for (JobState other : others) {
-            List<Obligation> open = other.custody().open();
+
             if (request.jobs().contains(other.job().name())
-                    || (!open.isEmpty() && open.stream().allMatch(MoveRule.hasLeft(other.job(), ledger.custodies())))) {
+                    || MoveRule.isVacated(other.job(), other.custody(), ledger.custodies())) {
                 continue;
             }
             JobState host = named.stream()
@@ -66,7 +66,7 @@ record ErasureJobs(List<JobState> all, List<String> similar, Selector selector) 
                 if (host != null || mayBeOneTable(own, other)) {
                     similar.add(other);
                 }
-            } else if (!open.isEmpty() || !readAlike(selector, host, other)) {
+            } else if (!other.custody().open().isEmpty() || !readAlike(selector, host, other)) {
                 all.add(other);
             }
         }

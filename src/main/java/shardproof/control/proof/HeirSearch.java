@@ -34,7 +34,6 @@ import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Proofs;
 import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.Remainder;
-import shardproof.rules.custody.SurplusRule;
 import shardproof.task.ProofTask;
 import shardproof.workstore.EvidenceStore;
 
@@ -181,11 +180,9 @@ public final class HeirSearch {
                 Proofs.ofHomes(homes).and(Proofs.ofStates(Set.of(), unproved)));
     }
 
-    /** Erased rows that are back on both sides of a shard without a release need a record of their own, which admits them again. */
     private boolean repeats(Provable record, EqualSides equal) {
         return equal.comparison().archive().equals(record.digest())
-                && record.isReadAs(state.terms(), state.context().hashKey())
-                && (state.shard(record.shard()).release() != null || !new SurplusRule(custody).isOutdated(record));
+                && record.isReadAs(state.terms(), state.context().hashKey());
     }
 
     /** A base that fits with the rows of an open erasure still does after a withdrawal. */

@@ -72,7 +72,14 @@ final class Readings {
     List<ProofTask.Reading> whole(Provable record, Terms present) {
         return present.columns().containsAll(record.terms().columns())
                 ? hashedAs(record, table(present, Placing.of(job), SideSettings.NONE), false)
-                : List.of();
+                : hasFurtherColumnsOnly(record, present) ? own(record) : List.of();
+    }
+
+    /** As after an acceptance under a column that the job has dropped again. */
+    private boolean hasFurtherColumnsOnly(Provable record, Terms present) {
+        return record.terms().columns().containsAll(present.columns())
+                && Objects.equals(record.terms().range(), present.range())
+                && placingOf(record).equals(Placing.of(job));
     }
 
     /** The one that the job's own scans use. */

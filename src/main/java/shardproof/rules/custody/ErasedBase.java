@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -28,16 +29,24 @@ public record ErasedBase(Provable record, Digest compared, Remainder resting, Se
         Digest rows = record.digest();
         if (rows == null
                 || record.basis() == null
-                || custody.heirsOf(record).stream().anyMatch(heir -> heir.remainder() != null)) {
+                || custody.heirsOf(record).stream().anyMatch(heir -> heir.remainder() != null)
+                || (topUp != null && addsToWholeBase(custody, record, topUp))) {
             return null;
         }
-        List<Heir> bases = custody.heirs().stream()
+        List<Heir> held = custody.heirs().stream()
                 .filter(base -> base.shard() == record.shard() && restsOnAny(base))
                 .filter(base -> topUp == null
                         ? base.isReadAs(record.terms(), record.hashKey())
                         : base.digest().equals(topUp.base()))
                 .filter(base ->
                         base.hasRowsOf(record) || custody.heirsOf(base).stream().anyMatch(record::hasRowsOf))
+                .toList();
+        // The remainder of an earlier verdict on the same late rows would add those back twice.
+        List<Heir> bases = custody.heirs().stream()
+                .filter(base -> held.contains(base)
+                        || (topUp != null && restsOnAny(base) && held.stream().anyMatch(base::hasRowsOf)))
+                .sorted(Comparator.comparing((Heir base) -> isLeftOfObligation(custody, base))
+                        .thenComparing(held::contains))
                 .toList();
         if (bases.isEmpty() && !new SurplusRule(custody).hasUncomparedRows(record)) {
             return null;
@@ -78,6 +87,29 @@ public record ErasedBase(Provable record, Digest compared, Remainder resting, Se
                         record.home().withNode(null),
                         null,
                         forebears));
+    }
+
+    /** Whether the archive still had every owed row beside the later ones, so that it shows itself what the erasures take. */
+    private static boolean addsToWholeBase(Custody custody, Provable record, TopUp topUp) {
+        Digest stored = topUp.whole().minus(topUp.later());
+        var surplus = new SurplusRule(custody);
+        List<Obligation> earlier = custody.open(record.shard()).stream()
+                .filter(owed -> !owed.hasRowsOf(record))
+                .toList();
+        return !earlier.isEmpty()
+                && earlier.stream()
+                        .allMatch(owed -> OpenErasures.of(custody).lineageBefore(owed).stream()
+                                .anyMatch(base -> (stored.equals(base.digest())
+                                                || (base.remainder() != null && base.hasRowsOf(record)))
+                                        && surplus.admits(base)));
+    }
+
+    private static boolean isLeftOfObligation(Custody custody, Provable record) {
+        return !(record instanceof Heir heir)
+                || (heir.remainder() != null
+                        && heir.of().stream()
+                                .flatMap(id -> Stream.ofNullable(custody.provable(id)))
+                                .anyMatch(parent -> isLeftOfObligation(custody, parent)));
     }
 
     private static boolean restsOnAny(Provable record) {

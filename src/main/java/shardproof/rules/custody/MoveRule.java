@@ -39,6 +39,11 @@ public final class MoveRule {
                         || successors.get().contains(owed.home().folder()));
     }
 
+    /** Whether the job owes rows, and all of them have left its archive in that way. */
+    public static boolean isVacated(Job job, Custody custody, List<Custody> custodies) {
+        return !custody.open().isEmpty() && custody.open().stream().allMatch(hasLeft(job, custodies));
+    }
+
     /** A home from before ledger format 10 does not say what it has vacated, so the releases of other jobs have to tell. */
     private static Set<String> successorsOf(String archive, String job, List<Custody> custodies) {
         return !isReleasedSource(archive, custodies.stream())

@@ -45,8 +45,10 @@ public record OpenErasures(List<Erasure> all, Custody custody) {
 
     /** Whether the record still has rows that the erasure takes. */
     public boolean precedes(Provable record, String erasure) {
+        Traverser<Provable> remainders =
+                Traverser.forGraph(each -> Iterables.filter(custody.heirsOf(each), heir -> heir.remainder() != null));
         return !RemainderRule.restsOn(record, erasure)
-                && custody.heirsOf(record).stream().anyMatch(heir -> RemainderRule.restsOn(heir, erasure));
+                && Iterables.any(remainders.breadthFirst(record), heir -> RemainderRule.restsOn(heir, erasure));
     }
 
     /** The part of a record's lineage that rests on none of these erasures. */

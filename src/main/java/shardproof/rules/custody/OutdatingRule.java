@@ -41,25 +41,25 @@ public final class OutdatingRule {
                 ? List.of()
                 : parentsOf(custody, record).toList());
         OpenErasures open = OpenErasures.of(custody);
-        Set<String> examined = idsOf(Stream.concat(
-                remainders.stream(),
-                Streams.stream(upwards.breadthFirst(found)).filter(record -> !open.precedes(record, erasure))));
+        Set<String> examined = Stream.concat(
+                        remainders.stream(),
+                        Streams.stream(upwards.breadthFirst(found)).filter(record -> !open.precedes(record, erasure)))
+                .map(Provable::rowsId)
+                .collect(Collectors.toSet());
         return idsOf(remainders.stream()
                 .map(Heir::shard)
                 .distinct()
                 .flatMap(shard -> custody.lineage(custody.open(shard)).stream())
                 .filter(record ->
-                        record.digest() != null && !examined.contains(record.id()) && !custody.isOutdated(record)));
+                        record.digest() != null && !examined.contains(record.rowsId()) && !custody.isOutdated(record)));
     }
 
-    /** A remainder that a withdrawal would drop outdates nothing yet. The erasure on which it rests does that when it closes. */
+    /** If a withdrawal drops one of the remainders later, its shard has to be accepted again. */
     public static Accepted byAcceptance(Custody custody, List<Heir> remainders) {
         Set<String> covered = new HashSet<>();
         List<Heir> widened = new ArrayList<>();
         for (Heir heir : remainders) {
-            Remainder resting = Remainder.of(heir);
-            Set<String> proved =
-                    resting.takenBy(resting.erasures()) == null ? Set.of() : obligationsProvedBy(custody, heir);
+            Set<String> proved = obligationsProvedBy(custody, heir);
             covered.addAll(proved);
             widened.add(heir.alsoOf(proved));
         }

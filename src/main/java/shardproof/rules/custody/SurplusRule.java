@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -18,9 +19,11 @@ import shardproof.rules.TopUp;
  * that no row is lost. But it excuses no surplus row, so it is no base of a top-up and gets no further remainder.
  */
 public record SurplusRule(Custody custody) {
-    /** Whether the record's shard may hold all of its rows. A later verdict or act can admit the same rows again. */
+    /** Whether the record's shard may hold all of its rows. */
     public boolean admits(Provable record) {
-        return isCurrent(record) || recordsWith(record.shard(), record.digest()).anyMatch(this::isCurrent);
+        return !isOutdated(record)
+                && (!hasUncomparedRows(record)
+                        || recordsWith(record.shard(), record.digest()).anyMatch(this::isCurrent));
     }
 
     /** Whether a record is a top-up with rows that nothing has compared, since an erasure was about to take them. */
@@ -33,10 +36,21 @@ public record SurplusRule(Custody custody) {
                 .allMatch(base -> isTopUpWithoutRows(base) || hasUncomparedRows(base));
     }
 
-    /** Whether an act has put other rows in the place of the record's, and nothing has admitted them since. */
+    /** Whether an act has put other rows in the place of the record's, and no act has admitted them since. A verdict cannot, since an export that was kept equals a backup with the erased rows. */
     public boolean isOutdated(Provable record) {
-        return isReplaced(record)
-                && recordsWith(record.shard(), record.digest()).allMatch(this::isReplaced);
+        List<Provable> same = Stream.concat(Stream.of(record), recordsWith(record.shard(), record.digest()))
+                .toList();
+        if (same.stream().anyMatch(each -> each.remainder() != null && !isReplaced(each))) {
+            return false;
+        }
+        return same.stream().allMatch(this::isReplaced) || same.stream().anyMatch(this::isReplacedForGood);
+    }
+
+    /** A verdict during an open erasure is replaced only by what a withdrawal would make of it, and may still pass the gate. */
+    private boolean isReplacedForGood(Provable record) {
+        return custody.isOutdated(record)
+                || holdsSuperseded(record)
+                || (isSuperseded(record) && custody.heirsOf(record).stream().anyMatch(Remainder::isFinal));
     }
 
     /** Acts before ledger format 10 marked no record, and nor does an erasure that a restore closes, so remainders tell too. */

@@ -1,0 +1,15 @@
+# A withdrawal added a late row back twice
+
+**Found by** the random operator (a model wrote its oracle).
+
+**How it showed.** A selected late row was VERIFIED before an erasure, and again during it. After the withdrawal the sound archive failed, and one
+with that row doubled passed.
+
+**Cause.** Without the selected row, the first verdict's remainder has the digest of its base's. The second verdict took it for its base, and added
+the late row to what that had lost already.
+
+**Fix.** A top-up beside a whole base takes its remainder from the archive. Otherwise an obligation's remainder is preferred to a verdict's.
+
+**Cost.** None. It can still happen if the first verdict passed a check or was accepted, its source was kept, and the erasure had begun.
+
+**Test.** `WithdrawnErasureTest.aSelectedLateRowWasVerifiedBeforeAndDuringIt`.
