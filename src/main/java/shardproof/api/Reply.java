@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import shardproof.certificate.ActRecord;
@@ -138,6 +139,7 @@ public interface Reply {
      *
      * @param setAside why it is given no tasks, if it is not
      * @param throttled what a store said when it lately made this worker wait
+     * @param throttledByBucket the same for every such bucket, by its URL
      */
     record WorkerStatus(
             String name,
@@ -145,7 +147,8 @@ public interface Reply {
             int running,
             long finishedTasks,
             @Nullable String setAside,
-            @Nullable String throttled) {}
+            @Nullable String throttled,
+            @Nullable Map<String, String> throttledByBucket) {}
 
     /** The imported job, and its released shards. */
     record Imported(Job job, List<Integer> shards) {}

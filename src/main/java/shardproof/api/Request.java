@@ -495,7 +495,7 @@ public sealed interface Request<R> {
      * @param running the tasks that it holds, finished ones too until their reports are answered
      * @param slots its cores, or 0 in the last poll of a worker that leaves
      * @param activity by job
-     * @param throttled what a store said when it lately made this worker wait
+     * @param throttled by a bucket's URL, what it said when it lately made this worker wait; null if none did
      */
     @Route("/v1/poll")
     record Poll(
@@ -507,7 +507,7 @@ public sealed interface Request<R> {
             int wanted,
             List<String> running,
             Map<String, WorkerActivity> activity,
-            @Nullable String throttled)
+            @Nullable Map<String, String> throttled)
             implements Work<Reply.Assigned> {}
 
     /** Hands in results. */

@@ -50,6 +50,11 @@ public final class Envelope {
                         : "it was not signed with this deployment's key");
     }
 
+    /** Throws unless the text holds public keys with which an envelope could be opened. */
+    public static void requireKeys(String publicKeysPem) throws BadEvidenceException {
+        var _ = PublicKeyPem.decodeAll(publicKeysPem);
+    }
+
     /** The statement, without a look at its signatures. It serves advice, and no decision. */
     public static String claimed(String text) throws BadEvidenceException {
         return new String(base64(parse(text), "payload"), UTF_8);

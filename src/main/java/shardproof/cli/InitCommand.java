@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import shardproof.common.BadInputException;
+import shardproof.common.Json;
 import shardproof.common.LostOutputException;
 import shardproof.input.InputException;
 import shardproof.job.Job;
@@ -28,6 +30,7 @@ import shardproof.survey.JobDraft;
 @Command(description = "Look at a sample of both locations, and write a job file to review.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class InitCommand extends Subcommand {
+    private static final int NAME_DIGITS = 8;
 
     @Parameters(
             index = "0",
@@ -41,8 +44,12 @@ final class InitCommand extends Subcommand {
     @Option(names = "--out", paramLabel = "FILE", description = "The new job file (default: ${DEFAULT-VALUE}).")
     Path out = Path.of("job.yaml");
 
-    @Option(names = "--name", paramLabel = "NAME", description = "The job's name (default: ${DEFAULT-VALUE}).")
-    String name = "archive-check";
+    @Option(
+            names = "--name",
+            paramLabel = "NAME",
+            description = "The job's name (default: one made from both locations and --out).")
+    @Nullable
+    String givenName;
 
     @Option(names = "--source-profile", paramLabel = "NAME", description = "The AWS profile for the source.")
     @Nullable
@@ -78,11 +85,12 @@ final class InitCommand extends Subcommand {
 
     @Override
     public Integer call() throws IOException {
-        Job.checkName(name);
         if (Files.exists(out, LinkOption.NOFOLLOW_LINKS)) {
             throw new FileAlreadyExistsException(out.toString());
         }
         String archiveFolder = Locations.folder(archive, Path.of(""));
+        String name = givenName != null ? givenName : defaultName(archiveFolder);
+        Job.checkName(name);
         String home = Locations.folder("", out.resolveSibling(""));
         requireOutside(home, archiveFolder);
         TableSettings table = catalog == null && signAs == null
@@ -90,7 +98,7 @@ final class InitCommand extends Subcommand {
                 : new TableSettings(TableSettings.Format.ICEBERG, catalog, signAs);
         try (Store store = Stores.open()) {
             if (sourceTable == null) {
-                fromFiles(archiveFolder, table, home, store);
+                fromFiles(name, archiveFolder, table, home, store);
             } else {
                 write(
                         DatabaseDraft.yaml(
@@ -107,7 +115,18 @@ final class InitCommand extends Subcommand {
         return ExitCode.OK;
     }
 
-    private void fromFiles(String archiveFolder, @Nullable TableSettings table, String home, Store store)
+    /** The ledger takes a repeated name for an edit. Jobs for two ranges of one table differ only in their files, so those count too. */
+    private String defaultName(String archiveFolder) {
+        String from = Stores.isDatabase(source) ? source : Locations.folder(source, Path.of(""));
+        String digest = Json.sha256(Arrays.asList(
+                from,
+                sourceTable,
+                archiveFolder,
+                out.toAbsolutePath().normalize().toString()));
+        return "archive-check-" + digest.substring(0, NAME_DIGITS);
+    }
+
+    private void fromFiles(String name, String archiveFolder, @Nullable TableSettings table, String home, Store store)
             throws IOException {
         if (Stores.isDatabase(source) || shardCount != 1) {
             throw new BadInputException("a database's URL and --shard-count need --table NAME");

@@ -61,6 +61,11 @@ final class InspectEvidenceCommand extends Subcommand {
     @Override
     public Integer call() throws IOException {
         String key = EvidenceFolder.readText(keyFile);
+        try {
+            Envelope.requireKeys(key);
+        } catch (BadEvidenceException e) {
+            throw new BadInputException(keyFile + ": " + e.getMessage());
+        }
         boolean genuine;
         if (Files.isDirectory(evidence)) {
             genuine = inspectFolder(new EvidenceFolder(evidence), key);

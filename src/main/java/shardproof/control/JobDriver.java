@@ -136,7 +136,7 @@ final class JobDriver {
                                 detector.pass(),
                                 session.finishedTasks(),
                                 session.scheduler.activity(session.job.name()),
-                                session.scheduler.stall());
+                                session.scheduler.stall(session.job.name()));
     }
 
     private boolean hasVerdicts() {

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.JobStatus;
 import shardproof.api.Reply;
@@ -259,11 +261,11 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
         if (state.unlisted() != null) {
             warnings.add("The last listing failed, so these verdicts may be out of date: " + state.unlisted());
         }
-        live.workers().stream()
-                .map(Reply.WorkerStatus::throttled)
-                .filter(Objects::nonNull)
-                .findFirst()
-                .ifPresent(warnings::add);
+        Map<String, String> notices = new TreeMap<>();
+        live.workers()
+                .forEach(worker -> notices.putAll(Objects.requireNonNullElse(worker.throttledByBucket(), Map.of())));
+        notices.keySet().removeIf(bucket -> servesOnlyOthers(bucket, state));
+        warnings.addAll(notices.values());
         List<Reply.WorkerStatus> setAside = live.workers().stream()
                 .filter(worker -> worker.setAside() != null)
                 .toList();
@@ -274,6 +276,15 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
             warnings.add(setAside.size() - MAX_WORKERS_NAMED + " more workers are set aside.");
         }
         return warnings.isEmpty() ? null : warnings;
+    }
+
+    /** A bucket that no job names, such as a former archive's, may hold up any job. */
+    private boolean servesOnlyOthers(String bucket, JobState state) {
+        Predicate<JobState> reads =
+                job -> TopFolders.of(job.job()).paths().stream().anyMatch(path -> path.startsWith(bucket));
+        return !evidence.liesIn(bucket)
+                && !reads.test(state)
+                && ledger.states().stream().anyMatch(reads);
     }
 
     private Reply.Signed documents(Request.Documents request) {

@@ -34,7 +34,6 @@ public final class Layout {
     static final String COPYING = "._COPYING_";
     static final String SUCCESS = "/_SUCCESS";
 
-    static final String NOT_REGULAR = "is a symbolic link or another special file, which is never followed";
     private static final String FULL_MARKER = "is named like a folder, but is not empty";
 
     private final Job job;
@@ -315,7 +314,7 @@ public final class Layout {
     private static @Nullable FileRole special(StoredFile file, int owner) {
         String path = file.path();
         if (!file.regular()) {
-            return new Faulty(owner, Code.NOT_A_REGULAR_FILE, NOT_REGULAR);
+            return new Faulty(owner, Code.NOT_A_REGULAR_FILE, file.irregularity());
         }
         TableFormat table = TableFormat.of(path);
         if (table != null) {

@@ -78,7 +78,7 @@ public final class ListingCheck {
                 : path;
         noteStaging(asFolder);
         if (!file.regular()) {
-            refuseShards(layout.shardsOf(file), Refusal.at(Code.NOT_A_REGULAR_FILE, path, Layout.NOT_REGULAR));
+            refuseShards(layout.shardsOf(file), Refusal.at(Code.NOT_A_REGULAR_FILE, path, file.irregularity()));
         } else if (path.indexOf('\0') >= 0 && layout.classify(file) instanceof FileRole.Data) {
             refuseShards(layout.shardsOf(file), Refusal.at(Code.NOT_A_REGULAR_FILE, path, HOLDS_NUL));
         } else if (RdsReport.isOne(path)) {

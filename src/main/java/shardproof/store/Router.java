@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -138,10 +139,10 @@ final class Router implements Store {
     }
 
     @Override
-    public Optional<String> throttling() {
-        return remoteByProfile.values().stream()
-                .flatMap(remote -> remote.throttling().stream())
-                .findFirst();
+    public Map<String, String> throttling() {
+        Map<String, String> notices = new TreeMap<>();
+        remoteByProfile.values().forEach(remote -> notices.putAll(remote.throttling()));
+        return notices;
     }
 
     @Override

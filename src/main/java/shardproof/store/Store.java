@@ -73,9 +73,9 @@ public interface Store extends AutoCloseable {
                 Code.CREDENTIALS, folder + ": is not in S3, so it has no AWS keys to sign with; remove signAs");
     }
 
-    /** Which bucket has told this process to slow down in the last few seconds, and in what words. */
-    default Optional<String> throttling() {
-        return Optional.empty();
+    /** By the URL of each bucket that has made this process wait in the last few seconds, the words for that. */
+    default Map<String, String> throttling() {
+        return Map.of();
     }
 
     /**

@@ -1,6 +1,7 @@
 package shardproof.worker;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -188,6 +189,7 @@ public final class Worker implements AutoCloseable {
         }
         findings.repeat();
         long askedAtNanos = System.nanoTime();
+        Map<String, String> throttled = store.throttling();
         Reply.Assigned reply = api.call(new Request.Poll(
                 id,
                 name,
@@ -197,7 +199,7 @@ public final class Worker implements AutoCloseable {
                 freePlaces(),
                 List.copyOf(held),
                 Map.copyOf(Maps.transformValues(taskContexts, each -> each.whole.counters.activity())),
-                store.throttling().orElse(null)));
+                throttled.isEmpty() ? null : throttled));
         heartbeatMillis = Math.clamp(
                 reply.workers() * FLEET_HEARTBEAT.toMillis(), HEARTBEAT.toMillis() / 10, HEARTBEAT.toMillis());
         dropped.clear();
@@ -249,8 +251,11 @@ public final class Worker implements AutoCloseable {
                 });
             }
         } catch (RuntimeException | Error e) {
-            Result stalled = new Result.Stalled(String.valueOf(e.getMessage()));
-            report = new Report(assignment.id(), assignment.job(), assignment.revision(), stalled, 0, 0, 0);
+            // A stall is retried for ever, but a class that has failed to load or initialise never recovers.
+            Result trouble = e instanceof LinkageError
+                    ? new Result.Crashed(Throwables.getRootCause(e).toString(), null)
+                    : new Result.Stalled(String.valueOf(e.getMessage()));
+            report = new Report(assignment.id(), assignment.job(), assignment.revision(), trouble, 0, 0, 0);
         }
         LOG.debug(
                 "Task {} began at {} and took {} ms",

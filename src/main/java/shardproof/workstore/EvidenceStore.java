@@ -35,6 +35,10 @@ public final class EvidenceStore {
         this.folder = workFolder + "evidence/";
     }
 
+    public boolean liesIn(String parent) {
+        return folder.startsWith(parent);
+    }
+
     /** Returns the content's name once it is durable. */
     public String put(byte[] content) throws IOException {
         String name = Sha256.hex(content);

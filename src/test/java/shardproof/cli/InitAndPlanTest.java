@@ -66,6 +66,13 @@ class InitAndPlanTest {
         assertThat(guessed.archivePath()).isEqualTo(written.archivePath());
         assertThat(paths(guessed)).isEqualTo(paths(written));
         assertThat(Result.run("plan", draft).expect(0).out()).contains("The sample fits the job");
+
+        Files.delete(draft);
+        runInit().expect(0);
+        assertThat(JobFile.load(acceptProposals(draft)).job().name()).isEqualTo(guessed.name());
+        draft = top.resolve("another-month.yaml");
+        runInit().expect(0);
+        assertThat(JobFile.load(acceptProposals(draft)).job().name()).isNotEqualTo(guessed.name());
     }
 
     @Test

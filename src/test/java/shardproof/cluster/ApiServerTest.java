@@ -11,6 +11,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,7 @@ import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.Role;
 import shardproof.common.Json;
+import shardproof.job.Selection;
 
 /** The API as a script sees it. */
 @Timeout(120)
@@ -102,6 +104,17 @@ class ApiServerTest {
                 .containsExactly(
                         new Request.Retire(null, List.of(), List.of("7f"), "why", true, LocalDate.of(2030, 1, 2)),
                         new Request.Retire(null, List.of(), List.of("7f"), "why", false));
+    }
+
+    @Test
+    void anErasureMayHaveAsManyLinesAsTheManualSays() throws Exception {
+        List<String> line = List.of("a", "b", "c", "d");
+        var rows = new Selection(line, Collections.nCopies(Selection.MAX_LINES, line), null, List.of());
+        var erase = new Request.Erase(Samples.JOB, "why", rows, false, List.of(), false, Map.of());
+
+        controls.send(0, "/v1/erase", token, Json.MAPPER.writeValueAsString(erase));
+
+        assertThat(controls.calls).hasSize(1).allMatch(call -> call.request().equals(erase));
     }
 
     private void refusesBlank(String route, String body, String field) throws Exception {

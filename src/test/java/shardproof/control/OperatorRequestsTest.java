@@ -256,15 +256,23 @@ class OperatorRequestsTest extends OnSite {
 
     @Test
     void aStatusNamesAThrottlingStoreAndTheWorkersThatAreSetAside() throws IOException {
-        site.verify();
+        site.verifyAs(Site.JOB.replace("notes", "other").replace("archive/", "afar/"));
+        site.verifyAs(Site.JOB);
         site.close();
         var ledger = new Ledger();
         LocalLog.read(site.path("state/ledger"), ledger);
         var live = new Views.Live(
                 Map.of(),
                 List.of(
-                        new Reply.WorkerStatus("w1", 8, 0, 0, "its clock is wrong", null),
-                        new Reply.WorkerStatus("w2", 8, 8, 0, null, "SlowDown")));
+                        new Reply.WorkerStatus("w1", 8, 0, 0, "its clock is wrong", null, null),
+                        new Reply.WorkerStatus(
+                                "w2",
+                                8,
+                                8,
+                                0,
+                                null,
+                                "Hang; SlowDown",
+                                Map.of(site.path("afar") + "/", "Hang", site.path("archive") + "/", "SlowDown"))));
         JobStatus status = new Views(ledger, new EvidenceStore(site.store, "/unused/"), live)
                 .read(new Request.Status("notes", null, null, false));
 
@@ -272,7 +280,7 @@ class OperatorRequestsTest extends OnSite {
         new StatusReport(site.job(), status).print(new PrintWriter(text));
         assertThat(text.toString())
                 .contains("SlowDown", "w1 is set aside: its clock is wrong")
-                .doesNotContain("w2");
+                .doesNotContain("w2", "Hang");
     }
 
     private Reply.Auditing audit() {

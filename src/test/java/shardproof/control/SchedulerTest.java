@@ -147,10 +147,11 @@ class SchedulerTest {
             tick(TICKS_PER_SECOND);
             var _ = poll("worker", "task");
         }
-        assertThat(scheduler.stall()).isEqualTo("the store is down");
+        assertThat(scheduler.stall("job")).isEqualTo("the store is down");
+        assertThat(scheduler.stall("another")).isNull();
 
         finish("worker", new Result.Done());
-        assertThat(scheduler.stall()).isNull();
+        assertThat(scheduler.stall("job")).isNull();
     }
 
     @Test
@@ -214,7 +215,7 @@ class SchedulerTest {
         }
 
         assertThat(task).isNotDone();
-        assertThat(scheduler.stall()).isEqualTo("the disk is too full");
+        assertThat(scheduler.stall("job")).isEqualTo("the disk is too full");
     }
 
     @Test
@@ -292,8 +293,8 @@ class SchedulerTest {
     }
 
     private CompletableFuture<Reply.Assigned> pollWhenThrottled(String worker, String... running) {
-        return scheduler.poll(
-                new Request.Poll(worker, worker, "", ++sequence, 4, 4, List.of(running), Map.of(), "SlowDown"));
+        return scheduler.poll(new Request.Poll(
+                worker, worker, "", ++sequence, 4, 4, List.of(running), Map.of(), Map.of("s3://data/", "SlowDown")));
     }
 
     private void sweep(String id) {

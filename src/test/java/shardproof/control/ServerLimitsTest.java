@@ -126,7 +126,7 @@ class ServerLimitsTest {
         finish("a", 100);
 
         failFor(500, "b");
-        assertThat(scheduler.stall()).isEqualTo("connection refused");
+        assertThat(scheduler.stall("b")).isEqualTo("connection refused");
         pass(2);
         finish("b", 100);
         assertThat(results.get("b")).isCompleted();

@@ -1,5 +1,6 @@
 package shardproof.cli.client;
 
+import com.google.common.base.Strings;
 import com.google.common.base.Verify;
 import com.google.common.collect.Lists;
 import java.io.Closeable;
@@ -26,6 +27,9 @@ import shardproof.store.Stores;
 /** A command's connection to the service, with the requests that several commands make. */
 public record Connection(Api api, Closeable onClose) implements Api, AutoCloseable {
     private static final int MAX_REPORTS = 3;
+
+    /** Of the 64 MiB that a request may have, this leaves room for the job and for JSON's escapes. */
+    private static final int MAX_CERTIFICATE_CHARACTERS = 48 << 20;
 
     public static Connection local(Path state) throws IOException {
         LocalService service = LocalService.open(state);
@@ -117,12 +121,28 @@ public record Connection(Api api, Closeable onClose) implements Api, AutoCloseab
 
     /** Callers take "no refusal" as a pass, so an outcome that is left out must not reach them. */
     public Reply.Checked check(Request.Check request) {
-        Reply.Checked checked = await(request);
+        List<Reply.Checked> parts = batches(request.claims()).stream()
+                .map(claims -> await(request.withClaims(claims)))
+                .toList();
+        var checked = new Reply.Checked(
+                parts.stream().flatMap(part -> part.outcomes().stream()).toList(),
+                parts.stream().flatMap(part -> part.waivers().stream()).toList());
         Verify.verify(
                 Lists.transform(checked.outcomes(), Reply.Outcome::shard)
                         .equals(Lists.transform(request.claims(), Request.Claim::shard)),
                 "the service answered for other shards than it was asked about");
         return checked;
+    }
+
+    /** Each certificate repeats the job's columns, so those of a wide table's shards may not fit into one request. */
+    private static List<List<Request.Claim>> batches(List<Request.Claim> claims) {
+        int longest = claims.stream()
+                .mapToInt(claim -> Strings.nullToEmpty(claim.certificate()).length())
+                .max()
+                .orElse(0);
+        return longest == 0
+                ? List.of(claims)
+                : Lists.partition(claims, Math.max(1, MAX_CERTIFICATE_CHARACTERS / longest));
     }
 
     @Override

@@ -5,6 +5,7 @@ import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
 import static java.net.HttpURLConnection.HTTP_LENGTH_REQUIRED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
+import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import com.google.common.io.ByteStreams;
 import java.io.ByteArrayInputStream;
@@ -13,6 +14,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Request;
@@ -24,6 +26,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
@@ -50,21 +53,12 @@ final class RequestReader {
     /** Parsed values take many times the memory of their JSON, so their number has its own bound. */
     private static final int MAX_JSON_TOKENS = 500_000;
 
-    private static final JsonMapper STRICT = JsonMapper.builder(JsonFactory.builder()
-                    .streamReadConstraints(StreamReadConstraints.builder()
-                            .maxStringLength(MAX_FILE_BODY_BYTES)
-                            .maxTokenCount(MAX_JSON_TOKENS)
-                            .build())
-                    .build())
-            .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-            .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-            .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
-            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-            .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
-            .addModule(Ditto.module())
-            .annotationIntrospector(new RequiredFields())
-            .build();
+    /** An erasure has a token for each value of its lines, and two more a line. A short value takes under a quarter of this room. */
+    private static final int HEAP_PER_ERASURE_TOKEN = 256;
+
+    private static final JsonMapper STRICT = strict(MAX_JSON_TOKENS);
+    private static final Supplier<JsonMapper> STRICT_FOR_ERASURES = Suppliers.memoize(
+            () -> strict(Math.max(MAX_JSON_TOKENS, Runtime.getRuntime().maxMemory() / HEAP_PER_ERASURE_TOKEN)));
 
     /** Apart, so that no upload of an operator holds up the jobs of all. */
     private final BodyBudget ofWorkers = new BodyBudget();
@@ -88,6 +82,24 @@ final class RequestReader {
     RequestReader(Bulkhead bulkhead, Path spoolFolder) {
         this.bulkhead = bulkhead;
         spool = new BodySpool(spoolFolder);
+    }
+
+    private static JsonMapper strict(long maxTokens) {
+        return JsonMapper.builder(JsonFactory.builder()
+                        .streamReadConstraints(StreamReadConstraints.builder()
+                                .maxStringLength(MAX_FILE_BODY_BYTES)
+                                .maxTokenCount(maxTokens)
+                                .build())
+                        .build())
+                .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+                .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
+                .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+                .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+                .addModule(Ditto.module())
+                .annotationIntrospector(new RequiredFields())
+                .build();
     }
 
     /** Reads a body only to free the connection for the next request. */
@@ -174,7 +186,7 @@ final class RequestReader {
     private Request<?> parse(InputStream in, int lengthBytes, Class<?> type, Role caller) throws IOException {
         if (caller != Role.WORKER && caller != Role.READER) {
             try {
-                return parse(STRICT, in, type);
+                return parse(type == Request.Erase.class ? STRICT_FOR_ERASURES.get() : STRICT, in, type);
             } catch (HttpFailure | BadInputException refusal) {
                 // A sender that is still writing would take the refusal for a broken connection, and try again for
                 // ever.
@@ -191,7 +203,7 @@ final class RequestReader {
 
     private static Request<?> parse(JsonMapper mapper, InputStream body, Class<?> type) throws IOException {
         try (JsonParser tokens = mapper.createParser(body)) {
-            JsonParser checked = mapper.equals(STRICT) ? new LimitingFields(tokens, type) : tokens;
+            JsonParser checked = mapper.equals(Json.MAPPER) ? tokens : new LimitingFields(tokens, type);
             if (mapper.readValue(checked, type) instanceof Request<?> request) {
                 return request;
             }
@@ -201,6 +213,12 @@ final class RequestReader {
         } catch (JacksonException e) {
             if (Throwables.getRootCause(e) instanceof BadInputException invalid) {
                 throw invalid;
+            }
+            if (type == Request.Erase.class && e instanceof StreamConstraintsException) {
+                throw new HttpFailure(
+                        HTTP_ENTITY_TOO_LARGE,
+                        "the erasure is too large for this node (" + e.getOriginalMessage()
+                                + "). Split the --match file, or raise -Xmx in SHARDPROOF_JAVA_OPTS on every control node");
             }
             String place = e.getPath().stream()
                     .map(step -> step.getPropertyName() == null ? "/" + step.getIndex() : "/" + step.getPropertyName())

@@ -131,7 +131,7 @@ final class WorkerAdmission {
         } else if (!waiters.isEmpty()
                 && scheduler.knowsAllWorkers()
                 && scheduler.workerNames().isEmpty()) {
-            scheduler.noteWait("no worker is connected");
+            scheduler.noteWait(job, "no worker is connected");
         }
     }
 

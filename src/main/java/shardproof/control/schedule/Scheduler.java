@@ -316,17 +316,17 @@ public final class Scheduler {
         dispatcher.runStragglersTwice(tasks.values());
     }
 
-    /** Why nothing moves, if that is known. */
-    public @Nullable String stall() {
+    /** Why nothing of the job moves, if that is known. */
+    public @Nullable String stall(String job) {
         if (workers.isEmpty() && !tasks.isEmpty() && ticks > LEASE_TICKS) {
             return "no worker is connected";
         }
-        return stalls.cause(ticks);
+        return stalls.cause(job, ticks);
     }
 
     /** Shows why nothing moves, although no task has stalled. */
-    public void noteWait(String cause) {
-        stalls.show(cause, ticks);
+    public void noteWait(String job, String cause) {
+        stalls.show(job, cause, ticks);
     }
 
     /** The cause, if a listing of the job has found its store down within the last ticks. */
@@ -359,6 +359,9 @@ public final class Scheduler {
                         worker.leases.size(),
                         worker.finished,
                         faults.cause(worker),
+                        worker.poll.throttled() == null
+                                ? null
+                                : String.join("; ", worker.poll.throttled().values()),
                         worker.poll.throttled()))
                 .toList();
     }

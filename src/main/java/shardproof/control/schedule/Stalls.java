@@ -5,7 +5,9 @@ import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.task.Result;
 
@@ -26,8 +28,10 @@ final class Stalls {
     /** By job, the workers that have found a store down since a task of it last ended. */
     private final SetMultimap<String, String> cutOff = HashMultimap.create();
 
-    private @Nullable Stall last;
-    private boolean movedSinceLast;
+    private final Map<String, Stall> lastByJob = new HashMap<>();
+
+    /** The jobs of which no task has ended since their last stall. */
+    private final Set<String> unmoved = new HashSet<>();
 
     private record Stall(String cause, long at) {}
 
@@ -35,7 +39,7 @@ final class Stalls {
 
     /** One worker may only have lost its own way to a store, so an outage takes two, unless it is {@code alone}. */
     void note(OpenTask task, String worker, boolean alone, Result.Stalled stalled, long now) {
-        show(stalled.cause(), now);
+        show(task.job(), stalled.cause(), now);
         noteStuck(task.job(), stalled.cause(), now);
         if (stalled.storeDown()) {
             cutOff.put(task.job(), worker);
@@ -49,16 +53,16 @@ final class Stalls {
     void noteSilence(String job, String worker, long forTicks, long now) {
         if (forTicks > SILENCE_SHOWN_TICKS) {
             String cause = "the job's input does not answer the worker " + worker + "; check that node's mounts";
-            show(cause, now);
+            show(job, cause, now);
             if (forTicks > SILENCE_STUCK_TICKS) {
                 noteStuck(job, cause, now);
             }
         }
     }
 
-    void show(String cause, long now) {
-        last = new Stall(cause, now);
-        movedSinceLast = false;
+    void show(String job, String cause, long now) {
+        lastByJob.put(job, new Stall(cause, now));
+        unmoved.add(job);
     }
 
     private void noteStuck(String job, String cause, long now) {
@@ -72,13 +76,14 @@ final class Stalls {
             stuck.remove(task.job());
             cutOff.removeAll(task.job());
         }
-        movedSinceLast = true;
+        unmoved.remove(task.job());
     }
 
     /** A task may take minutes to meet the same cause again, so it stands until something has moved. */
     @Nullable
-    String cause(long now) {
-        return last != null && (!movedSinceLast || now - last.at() <= LEAST_SHOWN_TICKS) ? last.cause() : null;
+    String cause(String job, long now) {
+        Stall last = lastByJob.get(job);
+        return last != null && (unmoved.contains(job) || now - last.at() <= LEAST_SHOWN_TICKS) ? last.cause() : null;
     }
 
     @Nullable

@@ -14,7 +14,6 @@ import shardproof.certificate.Certificate;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.common.Sha256;
-import shardproof.job.ShardSet;
 import shardproof.reconcile.Digest;
 import shardproof.row.Column;
 import shardproof.store.Place;
@@ -78,10 +77,10 @@ public final class ActRule {
 
     /** It names every such shard, so that one command ends them all. */
     private static String blanksRefusal(List<Obligation> open) {
-        String shards = ShardSet.format(
-                open.stream().filter(Obligation::isBlank).map(Obligation::shard).toList());
-        return "this ledger may have lost a release of the job. Restore its bundle or verify it, or if nothing was deleted, run `withdraw --shards "
-                + shards + " --reason TEXT` first";
+        List<Integer> shards =
+                open.stream().filter(Obligation::isBlank).map(Obligation::shard).toList();
+        return "this ledger may have lost a release of the job. Restore its bundle or verify it, or if nothing was deleted, run `"
+                + ActAdvice.withdrawShards(shards) + "` first";
     }
 
     /**

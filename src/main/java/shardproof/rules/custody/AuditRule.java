@@ -4,7 +4,6 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
@@ -42,8 +41,6 @@ public final class AuditRule {
             "; keep any added row, since it may be the only copy from a later release that a bundle or a backup lacks";
     private static final String NO_FILE_CHANGED =
             "no file differs from the last proof, so look for erased rows that have come back, or an edit of the job's archive settings";
-
-    private static final String REASON = " --reason TEXT";
 
     private AuditRule() {}
 
@@ -98,7 +95,10 @@ public final class AuditRule {
                 ? facts.objection()
                 : null;
         Refusal refusal = Stream.of(
-                        unproved.isEmpty() ? null : unproved(unproved), facts.unaccounted(), expiry(facts), alias)
+                        unproved.isEmpty() ? null : unproved(unproved),
+                        facts.unaccounted(),
+                        expiry(rows.shard(), facts),
+                        alias)
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
@@ -140,7 +140,7 @@ public final class AuditRule {
         if (lost != null) {
             return new Refusal(
                     Code.RELEASED_ROWS_DIFFER,
-                    difference(rows) + "; to give the rows up for good, run retire --id " + lost.id() + REASON);
+                    difference(rows) + "; to give the rows up for good, run " + ActAdvice.retire(lost.id()));
         }
         return rows.unproved().isEmpty()
                 ? absent.withReason(absent.reason() + " (the archive holds all rows that it owes)")
@@ -152,8 +152,9 @@ public final class AuditRule {
         return new Refusal(
                 Code.UNACCOUNTED,
                 "the archive could not be shown to hold rows that were certified for deletion, so keep every row, and put back any file that was removed or has changed."
-                        + " If none of those rows was or will be deleted, run withdraw --id "
-                        + obligations.stream().map(Obligation::id).collect(Collectors.joining(" ")) + REASON);
+                        + " If none of those rows was or will be deleted, run "
+                        + ActAdvice.withdraw(
+                                obligations.stream().map(Obligation::id).toList()));
     }
 
     /** The refusal for a shard whose sides are equal, but do not hold a release. */
@@ -164,8 +165,8 @@ public final class AuditRule {
                         + " was released, and its source and archive are equal but have both changed,"
                         + " so nothing shows that the archive still holds the released rows."
                         + " Keep every archive row, which may be the only copy, and either put back the files that were removed or rewritten,"
-                        + " or export only the later rows as a top-up if they were compacted together, or give the rows up for good with retire --id "
-                        + release.id() + REASON);
+                        + " or export only the later rows as a top-up if they were compacted together, or give the rows up for good with "
+                        + ActAdvice.retire(release.id()));
     }
 
     /** The refusal for a shard of which the ledger may have lost an obligation, or never had its digest. */
@@ -175,8 +176,8 @@ public final class AuditRule {
                 (blank.cover() != null
                                 ? "an earlier version may have passed a check of the shard, and kept no digest of it"
                                 : "the ledger was restored, and may have forgotten a release of the shard")
-                        + ". Restore a newer bundle or verify the shard, or, if its other obligations cover all that was deleted of it, run withdraw --id "
-                        + blank.id() + REASON);
+                        + ". Restore a newer bundle or verify the shard, or, if its other obligations cover all that was deleted of it, run "
+                        + ActAdvice.withdraw(List.of(blank.id())));
     }
 
     /** Whether a shard without a source is {@link #RETIRED}. {@code obligations} are all that it has had. */
@@ -195,20 +196,21 @@ public final class AuditRule {
     private static String difference(OwedRows rows) {
         if (rows.outdated() && rows.isReleased()) {
             return "the archive holds exactly the rows from before an erase. If erased rows have come back, delete them again;"
-                    + " if lost rows were restored, keep them and run erase --gone --shards " + rows.shard() + REASON;
+                    + " if lost rows were restored, keep them and run " + ActAdvice.accept(List.of(rows.shard()));
         }
         Obligation lost = rows.lostRelease();
         String finding = lost != null
                 ? "the archive no longer holds exactly the released rows of the obligation " + lost.id()
                 : rows.outdated()
-                        ? "the archive holds the rows from before an erase, so delete them again or accept them with erase --gone"
+                        ? "the archive holds the rows from before an erase, so delete them again or accept them with "
+                                + ActAdvice.accept(List.of(rows.shard()))
                         : "the archive holds all released rows, but also rows or values that no verdict covers";
         return finding + ": "
                 + (rows.changedFiles().isEmpty() ? NO_FILE_CHANGED : rows.changedFiles() + KEEP_LATER_ROWS);
     }
 
     /** A {@code keptUntil} that has passed ends no obligation, but it lets every later day pass. */
-    private static @Nullable Refusal expiry(Facts facts) {
+    private static @Nullable Refusal expiry(int shard, Facts facts) {
         ReleaseRule.Expiring first = facts.expiring();
         LocalDate keptUntil = facts.keptUntil();
         return first == null || (keptUntil != null && !first.day().isBefore(keptUntil))
@@ -218,7 +220,8 @@ public final class AuditRule {
                         first.path(),
                         "holds rows that are owed " + new Lifetime(keptUntil)
                                 + ", and the store will delete it on " + first.day()
-                                + ". Accept that day with both archive.keptUntil and `retire --kept-until`, or "
+                                + ". Accept that day with both archive.keptUntil and " + ActAdvice.shorten(shard)
+                                + ", or "
                                 + ReleaseRule.LEAVE_THE_LIFECYCLE);
     }
 

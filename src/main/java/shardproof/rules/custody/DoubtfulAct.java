@@ -18,7 +18,6 @@ import shardproof.certificate.ActRecord;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.job.Locations;
-import shardproof.job.ShardSet;
 import shardproof.job.SideSettings;
 import shardproof.rules.Terms;
 
@@ -82,12 +81,9 @@ public record DoubtfulAct(String id, List<Obligation> obligations, String why, b
         return new Refusal(
                 Code.UNACCOUNTED,
                 "version 0.7.0 may have freed too many rows by the erasure " + id + ", since " + why
-                        + ". Put back any row that was not meant, and then run erase --gone --reason TEXT --shards "
-                        + ShardSet.format(obligations.stream()
-                                .map(Obligation::shard)
-                                .distinct()
-                                .sorted()
-                                .toList()));
+                        + ". Put back any row that was not meant, and then run "
+                        + ActAdvice.accept(
+                                obligations.stream().map(Obligation::shard).toList()));
     }
 
     private enum Sign {

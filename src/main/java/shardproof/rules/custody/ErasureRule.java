@@ -31,7 +31,7 @@ public final class ErasureRule {
                         Code.ERASURE_OPEN,
                         "the erasure " + id
                                 + " is still open, and one of the two redacts a column that the other selects by or sets differently."
-                                + " Carry it out first, or run withdraw --reason TEXT --id " + id)
+                                + " Carry it out first, or run " + ActAdvice.withdraw(List.of(id)))
                 : null;
     }
 
@@ -116,8 +116,11 @@ public final class ErasureRule {
         return new Refusal(
                 Code.RELEASED_ROWS_DIFFER,
                 "the archive does not hold the rows of " + ObligationText.describe(owed)
-                        + ". Audit that job and put back what is lost, or accept what has happened with erase --gone"
-                        + (owed.kind() == Obligation.Kind.RELEASE ? "" : " or withdraw"));
+                        + ". Audit that job and put back what is lost, or accept what has happened with "
+                        + ActAdvice.accept(List.of(owed.shard()))
+                        + (owed.kind() == Obligation.Kind.RELEASE
+                                ? ""
+                                : " or " + ActAdvice.withdraw(List.of(owed.id()))));
     }
 
     /** The old folder is meant to be empty, so whatever it lacks says nothing of the rows. */
@@ -151,8 +154,8 @@ public final class ErasureRule {
         return new Refusal(
                 Code.TALLY_NEEDED,
                 "no audit has counted the tenants of " + ObligationText.describe(owed)
-                        + ". Put the rows back and audit, or accept the whole shard as it is with erase --gone --reason TEXT --shards "
-                        + owed.shard());
+                        + ". Put the rows back and audit, or accept the whole shard as it is with "
+                        + ActAdvice.accept(List.of(owed.shard())));
     }
 
     private static Predicate<byte[]> admitted(Obligation owed, Column column, @Nullable ShardRule rule) {

@@ -2,7 +2,6 @@ package shardproof.rules.custody;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Joiner;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
@@ -63,7 +62,9 @@ public final class GoneRule {
                     Code.RELEASED_ROWS_AT_RISK,
                     "erase has given up rows of " + ObligationText.describe(releases.getFirst())
                             + ", and what is left of its source may be the last copy of those rows."
-                            + " Restore them to the archive and run erase --gone; add --waive if the shard has also had"
+                            + " Restore them to the archive and run "
+                            + ActAdvice.accept(List.of(releases.getFirst().shard()))
+                            + "; release with --waive REASON if the shard has also had"
                             + " other erasures or unreleased late rows, or to give that copy up");
         }
     }
@@ -132,9 +133,6 @@ public final class GoneRule {
                 Code.TALLY_NEEDED,
                 "the shard rule has changed since " + ObligationText.describe(owed)
                         + ", so its tenants may lie in several shards. If an audit has counted them, name them with --match,"
-                        + " or else accept all of those shards with erase --gone --reason TEXT --shards "
-                        + (shards.getLast() - shards.getFirst() == shards.size() - 1
-                                ? shards.getFirst() + "-" + shards.getLast()
-                                : Joiner.on(',').join(shards)));
+                        + " or else accept all of those shards with " + ActAdvice.accept(shards));
     }
 }

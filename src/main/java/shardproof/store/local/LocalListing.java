@@ -119,7 +119,7 @@ final class LocalListing implements Listing {
 
         private boolean visitEntry(Folder parent, Name name, String path, boolean pastStart) throws IOException {
             if (!name.exact()) {
-                return !pastStart || visitor.test(new StoredFile(path, 0, "name-is-not-UTF-8", false));
+                return !pastStart || visitor.test(StoredFile.misnamed(path));
             }
             // The type that the folder gave is only a hint: the entry may have been replaced since.
             Folder folder = name.wasFolder() ? openIfFolder(parent, name, path) : null;

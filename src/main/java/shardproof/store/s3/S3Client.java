@@ -6,6 +6,7 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import shardproof.store.ExpiredCredentialsException;
@@ -137,10 +138,11 @@ final class S3Client implements AutoCloseable {
         return bucket.vendor;
     }
 
-    Optional<String> throttling() {
-        return buckets.values().stream()
-                .flatMap(bucket -> bucket.throttling.notice().stream())
-                .findFirst();
+    Map<String, String> throttling() {
+        Map<String, String> notices = new TreeMap<>();
+        buckets.forEach((name, bucket) ->
+                bucket.throttling.notice().ifPresent(notice -> notices.put(new S3Path(name, "").root(), notice)));
+        return notices;
     }
 
     /** Sends until the request succeeds or its attempts are used up. */

@@ -91,7 +91,7 @@ public final class S3Store implements Store {
     }
 
     @Override
-    public Optional<String> throttling() {
+    public Map<String, String> throttling() {
         return client.throttling();
     }
 

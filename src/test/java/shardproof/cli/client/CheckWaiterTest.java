@@ -41,7 +41,7 @@ class CheckWaiterTest {
                 throw new UnavailableException("no leader");
             }
             return look % 5 == 0 || look >= 40
-                    ? List.of(new Reply.WorkerStatus("worker", 1, 1, 0, null, null))
+                    ? List.of(new Reply.WorkerStatus("worker", 1, 1, 0, null, null, null))
                     : List.of();
         });
         assertThat(reply).isSameAs(ANSWER);

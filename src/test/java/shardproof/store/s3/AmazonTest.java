@@ -316,7 +316,7 @@ class AmazonTest {
         failFirst(10 * BRIEF.attempts(), Answer.error(status, code));
 
         assertThat(read(file)).isEqualTo(CONTENT);
-        assertThat(store.throttling()).get().asString().contains("s3://data/", code);
+        assertThat(store.throttling().get("s3://data/")).contains("s3://data/", code);
     }
 
     @Test
@@ -325,7 +325,10 @@ class AmazonTest {
                 server.environment("http://s3.test"), new RetryPolicy(10, Duration.ofMillis(2), Duration.ofSeconds(1)));
         var reported = new CompletableFuture<String>();
         server.handle(request -> {
-            if (impatient.throttling().map(reported::complete).isEmpty()) {
+            if (impatient.throttling().values().stream()
+                    .findFirst()
+                    .map(reported::complete)
+                    .isEmpty()) {
                 Thread.sleep(Duration.ofSeconds(3));
             }
             return bucket.answer(request);
