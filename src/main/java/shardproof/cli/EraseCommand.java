@@ -20,6 +20,7 @@ import shardproof.job.MatchFile;
 import shardproof.job.Selection;
 import shardproof.job.ShardSet;
 import shardproof.row.Column;
+import shardproof.rules.custody.ActAdvice;
 
 @Command(
         description = {
@@ -106,8 +107,8 @@ final class EraseCommand extends ActCommand {
                 : dryRun
                         ? List.of()
                         : List.of("Now " + (set.isEmpty() ? "delete" : "redact")
-                                + " those rows, at any pace. To take this back instead, run withdraw --reason TEXT --id "
-                                + act.id());
+                                + " those rows, at any pace. To take this back instead, run "
+                                + ActAdvice.withdraw(List.of(act.id())));
     }
 
     private static Selection.Value value(String assignment) {

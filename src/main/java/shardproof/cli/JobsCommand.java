@@ -32,7 +32,7 @@ final class JobsCommand extends Subcommand {
         if (json) {
             JsonOutput.print(out(), Map.of("jobs", jobs));
         } else {
-            var table = new Table("<<<><", "JOB", "RANGE", "VERDICTS", "RELEASED", "LAST PASSED AUDIT");
+            var table = new Table("<<<><<", "JOB", "RANGE", "VERDICTS", "RELEASED", "LAST PASSED AUDIT", "");
             jobs.forEach(job -> table.add(
                     job.job(),
                     text(job.range()),
@@ -40,7 +40,8 @@ final class JobsCommand extends Subcommand {
                             .map(each -> each.getValue() + " " + each.getKey())
                             .collect(Collectors.joining(", ")),
                     Long.toString(job.released()),
-                    Objects.requireNonNullElse(job.auditedAt(), "none")));
+                    Objects.requireNonNullElse(job.auditedAt(), "none"),
+                    job.alarm() ? "ALARM: see its status" : ""));
             table.print(out());
         }
         return ExitCode.OK;

@@ -25,6 +25,7 @@ import shardproof.ledger.Entry;
 import shardproof.ledger.ErasureCommand;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Outcome;
+import shardproof.rules.custody.ActAdvice;
 import shardproof.rules.custody.Custody;
 import shardproof.task.JobContext;
 
@@ -107,8 +108,8 @@ record Imports(Intake intake) {
             throw new BadInputException("the job is restored, but the bundle and this ledger each have an erasure or a"
                     + " withdrawal that the other lacks, so the shards " + ShardSet.format(forked)
                     + " pass no audit now. Carry out every erasure that `history` lists, see with"
-                    + " `audit --bundle` that no other tenant differs, and then run `erase --gone --shards "
-                    + ShardSet.format(forked) + "`");
+                    + " `audit --bundle` that no other tenant differs, and then run `" + ActAdvice.accept(forked)
+                    + "`");
         }
     }
 

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import shardproof.common.KnownBug;
 
 /** The real launcher and build script, around a one-class program and a stand-in for Maven that counts its calls. */
 @Tag("slow")
@@ -199,6 +200,22 @@ class LauncherTest {
 
         launcher.command().addAll(0, List.of("bash", "-c", "ulimit -v 500000 && exec \"$@\"", "bash"));
         assertThat(Result.of(launcher).expect(70).err()).contains("the JVM does not start");
+    }
+
+    /** The stand-in for the JVM passes its trial, and then fails as one does that finds the limit on processes reached. */
+    @Test
+    @KnownBug("a JVM that cannot start after its trial has passed exits with 1, like a MISMATCH")
+    void aStartThatFailsAfterItsTrialIsNoMismatch() throws Exception {
+        Result.of(launcher("--home")).expect(0);
+        Path jdk = root.resolve("jdk");
+        Path java = Files.createDirectories(jdk.resolve("bin")).resolve("java");
+        Files.copy(Path.of(System.getProperty("java.home"), "release"), jdk.resolve("release"));
+        Files.writeString(java, "#!/bin/sh\ncase \"$*\" in *'Main verify') exit 1 ;; esac\n");
+        Files.setPosixFilePermissions(java, PosixFilePermissions.fromString("rwx------"));
+        ProcessBuilder launcher = launcher("verify");
+        launcher.environment().put("JAVA_HOME", jdk.toString());
+
+        Result.of(launcher).expect(70);
     }
 
     @Test

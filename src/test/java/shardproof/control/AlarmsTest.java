@@ -14,6 +14,8 @@ import shardproof.api.Event;
 import shardproof.api.JobStatus;
 import shardproof.api.Request;
 import shardproof.api.ShardStatus;
+import shardproof.cli.client.Connection;
+import shardproof.cli.client.JobSummary;
 import shardproof.cli.output.StatusReport;
 import shardproof.rules.custody.Act;
 
@@ -154,7 +156,10 @@ class AlarmsTest extends OnErasures {
                         .flatMap(List::stream)
                         .map(alarm -> shard.shard() + " " + alarm.code()))
                 .toList();
-        assertThat(site.call(new Request.Overview()).jobsWithAlarms().isEmpty()).isEqualTo(alarms.isEmpty());
+        assertThat(JobSummary.all(new Connection(new Auditor(site), () -> {}))
+                        .getFirst()
+                        .alarm())
+                .isEqualTo(!alarms.isEmpty());
         return alarms;
     }
 

@@ -149,7 +149,7 @@ class RestoredActsTest extends OnRestores {
 
         assertThatThrownBy(() -> restore(latest))
                 .isInstanceOf(BadInputException.class)
-                .hasMessageContaining("erase --gone --shards 0`");
+                .hasMessageContaining("erase JOB --gone --shards 0 --reason TEXT`");
 
         for (Backup archive : List.of(new Backup("archive"), whole, withoutThree)) {
             archive.putBack();
