@@ -137,6 +137,10 @@ final class CustodyLedger {
                 erased.add(Locations.topFolder(jobs.get(job).job().archivePath()));
                 own.obligations().forEach(owed -> erased.add(owed.home().folder()));
             }
+            // A repeat of such a request gets its first answer.
+            for (Act act : own.acts()) {
+                left = act.type() == Act.Type.WITHDRAW ? left.union(Custody.NONE.after(act)) : left;
+            }
             left = left.remembering(Sets.filter(lasting.actIds(), id -> own.erasure(id) == null));
         }
     }

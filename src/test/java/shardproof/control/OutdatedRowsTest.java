@@ -3,6 +3,7 @@ package shardproof.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,6 +15,9 @@ import shardproof.reconcile.Verdict;
 
 /** No archive from before an act passes after it, and no sound flow is lost by that. */
 class OutdatedRowsTest extends OnErasures {
+    private static final String WIDER =
+            Site.JOB.replace("body: string", "body: string, priority: int") + "defaults: {priority: 0}";
+
     @Test
     void aBackupFromBetweenTwoVerdictsFailsAfterAnErasure() throws Exception {
         releaseAll();
@@ -196,13 +200,50 @@ class OutdatedRowsTest extends OnErasures {
     @Test
     void anAcceptanceOutlastsAColumnThatWasAddedForAWhile() throws Exception {
         releaseAll();
-        site.verifyAs(Site.JOB.replace("body: string", "body: string, priority: int") + "defaults: {priority: 0}");
+        site.verifyAs(WIDER);
         site.delete(archive(3));
         accept(false);
         site.verifyAs(Site.JOB);
         passes();
         site.write(archive(0) + "-4", Row.range(0, 4, 4));
         fails();
+    }
+
+    @Test
+    void redactedValuesThatReturnToACheckedShardFailAfterAnEarlierErasureToo() throws Exception {
+        check();
+        erase(tenants(3));
+        site.delete(archive(3));
+        site.verify();
+        erase(setting(tenants(0), "body", null));
+        site.move("archive/workspace=0", "backup");
+        site.write(archive(0), Lists.transform(Row.all(0), row -> row.withBody(null)));
+        passes();
+        site.delete("archive/workspace=0");
+        site.move("backup", "archive/workspace=0");
+        fails();
+    }
+
+    @Test
+    @KnownBug("an export that has the erased rows and also new ones admits them again")
+    void anExportWithFurtherRowsAdmitsNoErasedRowEither() throws Exception {
+        site.verify();
+        site.check(0, null);
+        erase(tenants(3));
+        site.delete(archive(3));
+        audit();
+        site.write(archive(3), Row.all(3));
+        writeLate(0, 4);
+        site.verify();
+        fails();
+    }
+
+    @Test
+    @KnownBug("a shard with only a check cannot be topped up once its job has gained a column")
+    void aCheckedShardIsToppedUpUnderAnAddedColumn() throws Exception {
+        check();
+        writeLate(0, 4);
+        assertThat(Site.verdicts(site.verifyAs(WIDER)).getFirst()).isEqualTo(Verdict.VERIFIED);
     }
 
     private void check() throws IOException {

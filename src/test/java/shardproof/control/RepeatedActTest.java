@@ -128,11 +128,11 @@ class RepeatedActTest extends OnErasures {
         };
         site.verify();
         site.certificate(0);
-        recorded(site.call(request));
+        ActRecord first = recorded(site.call(request));
         site.call(new Request.Forget("notes"));
         site.verify();
         site.certificate(0);
-        site.call(request);
+        assertThat(site.call(request).act()).isEqualTo(act.equals("erase") ? null : first);
         site.delete(archive(3));
         assertThat(new Auditor(site).findings()).containsExactly("0 unaccounted");
     }

@@ -118,7 +118,7 @@ public final class ArchiveProofs {
                             .accepting(new SurplusRule(custody)::admits);
                     owed.byDigest(known::gives);
                     wholes.byDigest(known::gives);
-                    return owed.byUnchangedFiles(files, this::isAtHome)
+                    return owed.byUnchangedFiles(files, record -> isAtHome(record) && !needsItsDigest(record))
                             .thenCompose(tried -> owed.byReading(files, Prover.Picks.BOTH, readings::own, known.sums()))
                             .thenCompose(read -> wholes.byReading(
                                     files,
@@ -312,6 +312,11 @@ public final class ArchiveProofs {
                         .withKeys(left, keys)
                         .thenApply(rows -> rows.count() > left.digest().count()))
                 .orElseGet(() -> completedFuture(false));
+    }
+
+    /** A remainder's last files may be those from before its erasure, and without a release nothing else shows that they are back. */
+    private boolean needsItsDigest(Provable record) {
+        return Remainder.isFinal(record) && !isReleased(record.shard()) && ProofRule.compares(job.job(), record);
     }
 
     private boolean isOutdated(Provable record) {
