@@ -32,6 +32,15 @@ import shardproof.task.JobContext;
 
 /** An erasure frees rows only in the jobs that read its files or were named, and each of those reads the selection as it reads its rows. */
 class ErasureJobsTest extends OnErasures {
+    private static final String MIGRATION = """
+                name: migration
+                columns: {WS: int, id: int, title: string, BODY: string}
+                key: [WS, id]
+                shards: {count: 1, column: WS, rule: modulo}
+                source: {path: archive/, names: {WS: workspace, BODY: body}}
+                archive: {path: 'new/{WS}/'}
+                """;
+
     private static final List<String> FAILED = List.of("0 released-rows-differ");
     private static final Selection BEFORE_2020 =
             new Selection(List.of(), List.of(), new Selection.Value("created", "2020-01-01T00:00:00Z"), List.of());
@@ -213,7 +222,24 @@ class ErasureJobsTest extends OnErasures {
     }
 
     @Test
-    void butOneAfterTheRowsWereCopiedBackDoes() throws Exception {
+void aCopyThatWasLeftDuringAnErasureKeepsNoHomeFromMoving() throws Exception {
+  releaseAll();
+  erase(tenants(3));
+  for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+    site.write(Site.archive(workspace).replace("archive/", "moved/"), Row.all(workspace).reversed());
+  }
+  String moved = Site.JOB.replace("archive/", "moved/");
+  site.verifyAs(moved);
+  copy("body");
+  site.verifyAs(MIGRATION.replace("WS", "workspace").replace("BODY", "body").replace("archive/", "moved/"));
+  for (String file : site.deletable(0)) { site.delete(file); }
+  passes(3);
+  site.write("job.yaml", moved);
+  assertThat(ask(null, true, false, 0).code()).isEqualTo(Code.ARCHIVE_ABSENT);
+  passes(3);
+}
+
+@Test void butOneAfterTheRowsWereCopiedBackDoes() throws Exception {
         migrate("workspace", "body");
         for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
             site.write(Site.archive(workspace) + "-back", Row.all(workspace).reversed());
@@ -319,14 +345,7 @@ class ErasureJobsTest extends OnErasures {
     private List<String> releaseInto(String workspace, String body) throws IOException {
         releaseAll();
         copy(body);
-        site.write("job.yaml", """
-                name: migration
-                columns: {WS: int, id: int, title: string, BODY: string}
-                key: [WS, id]
-                shards: {count: 1, column: WS, rule: modulo}
-                source: {path: archive/, names: {WS: workspace, BODY: body}}
-                archive: {path: 'new/{WS}/'}
-                """.replace("WS", workspace).replace("BODY", body));
+        site.write("job.yaml", MIGRATION.replace("WS", workspace).replace("BODY", body));
         site.verify();
         return site.deletable(0);
     }

@@ -246,7 +246,31 @@ class OutdatedRowsTest extends OnErasures {
         assertThat(Site.verdicts(site.verifyAs(WIDER)).getFirst()).isEqualTo(Verdict.VERIFIED);
     }
 
-    private void check() throws IOException {
+    @Test
+void aCheckedShardIsAcceptedAgainBesideAnOpenErasure() throws Exception {
+  check();
+  erase(tenants(0));
+  site.delete(archive(3));
+  accept(false);
+  site.write(archive(3), Row.all(3));
+  fails();
+  accept(false);
+  passes(3);
+}
+
+@Test
+@KnownBug("without its selector, an erasure that has not begun fails the audit once a later one has closed")
+void aBundlePassesAnErasureThatALaterOneHasOvertaken() throws Exception {
+  releaseAll();
+  erase(tenants(0));
+  erase(tenants(3));
+  site.delete(archive(3));
+  audit();
+  var auditor = new Auditor(site);
+  assertThat(auditor.findings(auditor.bundle())).isEqualTo(PASSED);
+}
+
+private void check() throws IOException {
         site.verify(0);
         assertThat(site.check(0, null).refusal()).isNull();
         site.delete("source/shard=0");

@@ -1,5 +1,7 @@
 package shardproof.control.proof;
 
+import shardproof.reconcile.Digest;
+import shardproof.rules.custody.TopUpRule;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -181,7 +183,7 @@ public final class ArchiveProofs {
                 })
                 .thenCompose(done -> whole != null || isReleased(shard) || open.isEmpty()
                         ? completedFuture(whole == null && isAsBeforeAnAct(open, compared.get(shard)))
-                        : hasOutdatedRows(owed.proofOf(open.getLast().id())))
+                        : hasOutdatedRows(owed.proofOf(open.getLast().id())).thenCompose(found -> found ? staysOutdated(shard, compared.get(shard)) : completedFuture(false)))
                 .thenCompose(outdated -> {
                     Comparison comparison = compared.get(shard);
                     Long rows = comparison == null ? null : comparison.archive().count();
@@ -314,7 +316,13 @@ public final class ArchiveProofs {
                 .orElseGet(() -> completedFuture(false));
     }
 
-    /** A remainder's last files may be those from before its erasure, and without a release nothing else shows that they are back. */
+    /** Rows that are back do no harm if the open erasures will take them again. */
+private CompletableFuture<Boolean> staysOutdated(int shard, @Nullable Comparison stored) {
+  return stored == null || erasures.all().isEmpty() ? completedFuture(true) : new ErasedRows(sides, archive, erasures).pending()
+     .thenApply(pending -> new TopUpRule(custody, job.terms(), job.context().hashKey()).bases(shard, stored.archive(), Digest.EMPTY, erasures, pending).isEmpty());
+}
+
+/** A remainder's last files may be those from before its erasure, and without a release nothing else shows that they are back. */
     private boolean needsItsDigest(Provable record) {
         return Remainder.isFinal(record) && !isReleased(record.shard()) && ProofRule.compares(job.job(), record);
     }

@@ -1,5 +1,6 @@
 package shardproof.control.release;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
@@ -113,7 +114,12 @@ final class HomeMoves {
         List<Obligation> unknown = copied.stream()
                 .filter(each -> !staysAtHome.contains(each.id(), without))
                 .toList();
-        return owing.provedApart(session, unknown, without).thenApply(proved -> {
+        // An heir may still name a copy that its obligation has left, and no audit reads that one.
+Map<Obligation, List<Home>> homes = owing.open();
+Set<String> own = unknown.stream().map(each -> each.home().folder()).collect(Collectors.toSet());
+Stream<String> left = unknown.stream().flatMap(each -> homes.getOrDefault(each, List.of()).stream()).map(Home::folder).distinct()
+   .filter(folder -> own.stream().noneMatch(home -> Locations.overlap(home, folder)));
+return owing.provedApart(session, unknown, Stream.concat(without.stream(), left).toList()).thenApply(proved -> {
             unknown.forEach(each -> staysAtHome.put(each.id(), without, proved.contains(each.id())));
             return copied.stream()
                     .filter(each -> !requireNonNull(staysAtHome.get(each.id(), without)))
