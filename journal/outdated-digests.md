@@ -37,12 +37,9 @@ The remainder now also remembers its files, by which it is picked once late rows
 The random operator, with an oracle that puts earlier archives back, found both of these.
 
 - An acceptance that a withdrawal would drop at first outdated nothing, to keep a way back. The earlier remainder then passed the loss of restored rows for as long as the erasure was open. Such a shard now has to be accepted again after the withdrawal.
-- A fresh verdict at first admitted a digest again, as in 0.7.0. But a kept export equals a backup with the erased rows, so a scheduled `verify` silenced the audit.
+- A fresh verdict at first admitted a digest again, as in 0.7.0. But a kept export equals a backup with the erased rows, so a scheduled `verify` silenced the audit. A verdict that holds all rows from before an erasure is now outdated too, whatever late rows it adds.
 
 ## What stays
-
-An export that has the erased rows and also new ones gives a new digest, which passes.
-
 
 A shard without a release may gain rows, so its digest does not show a part of the erased rows. If it has gained any, the audit counts those with the verified keys, and fails if they are more than the remainder has.
 That needs the key index, and can miss them beside verified late rows. Telling them always would need the selector, which is deleted on purpose.

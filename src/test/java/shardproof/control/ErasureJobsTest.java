@@ -222,24 +222,30 @@ class ErasureJobsTest extends OnErasures {
     }
 
     @Test
-void aCopyThatWasLeftDuringAnErasureKeepsNoHomeFromMoving() throws Exception {
-  releaseAll();
-  erase(tenants(3));
-  for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
-    site.write(Site.archive(workspace).replace("archive/", "moved/"), Row.all(workspace).reversed());
-  }
-  String moved = Site.JOB.replace("archive/", "moved/");
-  site.verifyAs(moved);
-  copy("body");
-  site.verifyAs(MIGRATION.replace("WS", "workspace").replace("BODY", "body").replace("archive/", "moved/"));
-  for (String file : site.deletable(0)) { site.delete(file); }
-  passes(3);
-  site.write("job.yaml", moved);
-  assertThat(ask(null, true, false, 0).code()).isEqualTo(Code.ARCHIVE_ABSENT);
-  passes(3);
-}
+    void aCopyThatWasLeftDuringAnErasureKeepsNoHomeFromMoving() throws Exception {
+        releaseAll();
+        erase(tenants(3));
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            site.write(
+                    Site.archive(workspace).replace("archive/", "moved/"),
+                    Row.all(workspace).reversed());
+        }
+        String moved = Site.JOB.replace("archive/", "moved/");
+        site.verifyAs(moved);
+        copy("body");
+        site.verifyAs(
+                MIGRATION.replace("WS", "workspace").replace("BODY", "body").replace("archive/", "moved/"));
+        for (String file : site.deletable(0)) {
+            site.delete(file);
+        }
+        passes(3);
+        site.write("job.yaml", moved);
+        assertThat(ask(null, true, false, 0).code()).isEqualTo(Code.ARCHIVE_ABSENT);
+        passes(3);
+    }
 
-@Test void butOneAfterTheRowsWereCopiedBackDoes() throws Exception {
+    @Test
+    void butOneAfterTheRowsWereCopiedBackDoes() throws Exception {
         migrate("workspace", "body");
         for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
             site.write(Site.archive(workspace) + "-back", Row.all(workspace).reversed());

@@ -225,7 +225,6 @@ class OutdatedRowsTest extends OnErasures {
     }
 
     @Test
-    @KnownBug("an export that has the erased rows and also new ones admits them again")
     void anExportWithFurtherRowsAdmitsNoErasedRowEither() throws Exception {
         site.verify();
         site.check(0, null);
@@ -233,9 +232,15 @@ class OutdatedRowsTest extends OnErasures {
         site.delete(archive(3));
         audit();
         site.write(archive(3), Row.all(3));
-        writeLate(0, 4);
+        for (int id : List.of(4, 5)) {
+            writeLate(0, id);
+            site.verify();
+            fails();
+        }
+        accept(false);
+        writeLate(0, 6);
         site.verify();
-        fails();
+        passes();
     }
 
     @Test
@@ -247,30 +252,30 @@ class OutdatedRowsTest extends OnErasures {
     }
 
     @Test
-void aCheckedShardIsAcceptedAgainBesideAnOpenErasure() throws Exception {
-  check();
-  erase(tenants(0));
-  site.delete(archive(3));
-  accept(false);
-  site.write(archive(3), Row.all(3));
-  fails();
-  accept(false);
-  passes(3);
-}
+    void aCheckedShardIsAcceptedAgainBesideAnOpenErasure() throws Exception {
+        check();
+        erase(tenants(0));
+        site.delete(archive(3));
+        accept(false);
+        site.write(archive(3), Row.all(3));
+        fails();
+        accept(false);
+        passes(3);
+    }
 
-@Test
-@KnownBug("without its selector, an erasure that has not begun fails the audit once a later one has closed")
-void aBundlePassesAnErasureThatALaterOneHasOvertaken() throws Exception {
-  releaseAll();
-  erase(tenants(0));
-  erase(tenants(3));
-  site.delete(archive(3));
-  audit();
-  var auditor = new Auditor(site);
-  assertThat(auditor.findings(auditor.bundle())).isEqualTo(PASSED);
-}
+    @Test
+    @KnownBug("without its selector, an erasure that has not begun fails the audit once a later one has closed")
+    void aBundlePassesAnErasureThatALaterOneHasOvertaken() throws Exception {
+        releaseAll();
+        erase(tenants(0));
+        erase(tenants(3));
+        site.delete(archive(3));
+        audit();
+        var auditor = new Auditor(site);
+        assertThat(auditor.findings(auditor.bundle())).isEqualTo(PASSED);
+    }
 
-private void check() throws IOException {
+    private void check() throws IOException {
         site.verify(0);
         assertThat(site.check(0, null).refusal()).isNull();
         site.delete("source/shard=0");

@@ -1,7 +1,5 @@
 package shardproof.control.proof;
 
-import shardproof.reconcile.Digest;
-import shardproof.rules.custody.TopUpRule;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -24,6 +22,7 @@ import shardproof.control.scans.ScanStage;
 import shardproof.format.Meanings;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Comparison;
+import shardproof.reconcile.Digest;
 import shardproof.rules.Decision;
 import shardproof.rules.Placing;
 import shardproof.rules.custody.Custody;
@@ -38,6 +37,7 @@ import shardproof.rules.custody.Proofs;
 import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.Remainder;
 import shardproof.rules.custody.SurplusRule;
+import shardproof.rules.custody.TopUpRule;
 import shardproof.task.ManifestTask;
 
 /**
@@ -183,7 +183,9 @@ public final class ArchiveProofs {
                 })
                 .thenCompose(done -> whole != null || isReleased(shard) || open.isEmpty()
                         ? completedFuture(whole == null && isAsBeforeAnAct(open, compared.get(shard)))
-                        : hasOutdatedRows(owed.proofOf(open.getLast().id())).thenCompose(found -> found ? staysOutdated(shard, compared.get(shard)) : completedFuture(false)))
+                        : hasOutdatedRows(owed.proofOf(open.getLast().id()))
+                                .thenCompose(found ->
+                                        found ? staysOutdated(shard, compared.get(shard)) : completedFuture(false)))
                 .thenCompose(outdated -> {
                     Comparison comparison = compared.get(shard);
                     Long rows = comparison == null ? null : comparison.archive().count();
@@ -317,12 +319,18 @@ public final class ArchiveProofs {
     }
 
     /** Rows that are back do no harm if the open erasures will take them again. */
-private CompletableFuture<Boolean> staysOutdated(int shard, @Nullable Comparison stored) {
-  return stored == null || erasures.all().isEmpty() ? completedFuture(true) : new ErasedRows(sides, archive, erasures).pending()
-     .thenApply(pending -> new TopUpRule(custody, job.terms(), job.context().hashKey()).bases(shard, stored.archive(), Digest.EMPTY, erasures, pending).isEmpty());
-}
+    private CompletableFuture<Boolean> staysOutdated(int shard, @Nullable Comparison stored) {
+        return stored == null || erasures.all().isEmpty()
+                ? completedFuture(true)
+                : new ErasedRows(sides, archive, erasures)
+                        .pending()
+                        .thenApply(pending -> new TopUpRule(
+                                        custody, job.terms(), job.context().hashKey())
+                                .bases(shard, stored.archive(), Digest.EMPTY, erasures, pending)
+                                .isEmpty());
+    }
 
-/** A remainder's last files may be those from before its erasure, and without a release nothing else shows that they are back. */
+    /** A remainder's last files may be those from before its erasure, and without a release nothing else shows that they are back. */
     private boolean needsItsDigest(Provable record) {
         return Remainder.isFinal(record) && !isReleased(record.shard()) && ProofRule.compares(job.job(), record);
     }

@@ -1,6 +1,5 @@
 package shardproof.control.release;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
@@ -18,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import shardproof.control.runtime.Futures;
 import shardproof.control.tasks.Session;
 import shardproof.job.Job;
@@ -115,16 +115,21 @@ final class HomeMoves {
                 .filter(each -> !staysAtHome.contains(each.id(), without))
                 .toList();
         // An heir may still name a copy that its obligation has left, and no audit reads that one.
-Map<Obligation, List<Home>> homes = owing.open();
-Set<String> own = unknown.stream().map(each -> each.home().folder()).collect(Collectors.toSet());
-Stream<String> left = unknown.stream().flatMap(each -> homes.getOrDefault(each, List.of()).stream()).map(Home::folder).distinct()
-   .filter(folder -> own.stream().noneMatch(home -> Locations.overlap(home, folder)));
-return owing.provedApart(session, unknown, Stream.concat(without.stream(), left).toList()).thenApply(proved -> {
-            unknown.forEach(each -> staysAtHome.put(each.id(), without, proved.contains(each.id())));
-            return copied.stream()
-                    .filter(each -> !requireNonNull(staysAtHome.get(each.id(), without)))
-                    .toList();
-        });
+        Map<Obligation, List<Home>> homes = owing.open();
+        Set<String> own = unknown.stream().map(each -> each.home().folder()).collect(Collectors.toSet());
+        Stream<String> left = unknown.stream()
+                .flatMap(each -> homes.getOrDefault(each, List.of()).stream())
+                .map(Home::folder)
+                .distinct()
+                .filter(folder -> own.stream().noneMatch(home -> Locations.overlap(home, folder)));
+        return owing.provedApart(
+                        session, unknown, Stream.concat(without.stream(), left).toList())
+                .thenApply(proved -> {
+                    unknown.forEach(each -> staysAtHome.put(each.id(), without, proved.contains(each.id())));
+                    return copied.stream()
+                            .filter(each -> !requireNonNull(staysAtHome.get(each.id(), without)))
+                            .toList();
+                });
     }
 
     /** Looks for obligations in the job's archive, and completes with the homes of all that have been found there. */

@@ -58,17 +58,27 @@ public record SurplusRule(Custody custody) {
         return custody.isOutdated(record) || isSuperseded(record) || holdsSuperseded(record);
     }
 
-    /** Whether a verdict holds all rows of a record that has got other rows for good since. */
+    /** Whether a verdict holds, by itself or through earlier ones, all rows of a record from which an act has taken some. */
     private boolean holdsSuperseded(Provable record) {
-        if (!(record instanceof Heir verdict) || verdict.remainder() != null) {
-            return false;
-        }
-        return verdict.of().stream()
-                .flatMap(id -> Stream.ofNullable(custody.provable(id)))
-                .anyMatch(held -> custody.heirsOf(held).stream()
-                        .dropWhile(heir -> !heir.id().equals(verdict.id()))
-                        .anyMatch(later ->
-                                Remainder.isFinal(later) && !later.digest().equals(held.digest())));
+        Traverser<Provable> held = Traverser.forGraph(this::heldBy);
+        return Streams.stream(held.breadthFirst(heldBy(record))).anyMatch(each -> hasLostRows(each, record));
+    }
+
+    private List<Provable> heldBy(Provable record) {
+        return record instanceof Heir verdict && verdict.remainder() == null
+                ? verdict.of().stream()
+                        .flatMap(id -> Stream.ofNullable(custody.provable(id)))
+                        .toList()
+                : List.of();
+    }
+
+    /** An acceptance may only have added rows, so it counts only if it came after the verdict. */
+    private boolean hasLostRows(Provable held, Provable verdict) {
+        List<Heir> heirs = custody.heirsOf(held);
+        return Stream.concat(
+                        heirs.stream().filter(heir -> !TopUpRule.wasAccepted(heir)),
+                        heirs.stream().dropWhile(heir -> !heir.id().equals(verdict.id())))
+                .anyMatch(heir -> Remainder.isFinal(heir) && !heir.digest().equals(held.digest()));
     }
 
     /** Whether a remainder has other rows than the record, and would even if all open erasures were withdrawn. */
