@@ -26,6 +26,10 @@ Jobs' homes are now proved side by side, in coarser parts. That test's bound on 
 An archive that cannot be proved now stops the gates of all other tables: one that has expired, lies on an unreachable store, or belongs to a trial. The ways out are `retire`, `withdraw` and `--waive`.
 That could teach operators to add `--waive` to every command. It is the reason why a waiver now names its obligations and excuses no others.
 
+The fault run showed how often this happens. Its tables lose and regain rows all the time, and each then stopped all others: nine violations of progress. I looked for evidence that
+would tell such a source from a rewrite, and found none. Fewer rows may be a part, other key names may be a rename, and a home that has most of its files may have lost just the ones in the source.
+So the run's operators now waive when a refusal names another table, and its checker demands that this table's archive had changed by then.
+
 Four tests had asserted a guess, each by releasing beside a home that was gone. They now assert the refusal, and then the way out.
 
 ## What is still believed

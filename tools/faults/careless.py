@@ -121,7 +121,9 @@ class Careless:
         file = self._job_file(terms)
         job = f"--job={file}" if command == "release" else str(file)
         with self._client.operation(f"careless {command}", table=self._table.name, terms=terms) as entry:
-            ended = self._client.run(entry, command, *arguments, job)
+            # A job that drops a column waives nothing, since that would give its own table's last copies up too.
+            waives = terms["body"] and command in ("certificate", "release")
+            ended = (self._client.run_gate if waives else self._client.run)(entry, command, *arguments, job)
             entry["stderr"] = ended.stderr[-500:]
             if command in ("verify", "audit") and ended.stdout:
                 entry["output"] = json.loads(ended.stdout)

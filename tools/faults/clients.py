@@ -12,6 +12,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+import waivers
 from api import Access, Api, NoAnswer
 from dataset import DELETED_SHARD, SHARDS, Dataset
 from record import Json, Recorder
@@ -92,12 +93,18 @@ class HttpClient(Client):
                 "claims": [{"shard": shard, "certificate": certificate}],
                 "release": op == "release",
             }
-            outcome = self._api.call("check", body, timeout_s)["outcomes"][0]
+            outcome = self._call(entry, "check", body, timeout_s)["outcomes"][0]
             entry["reply"] = {"refusal": outcome.get("refusal"), "code": outcome.get("code"), **outcome["signed"]}
             if "deletable" in outcome:
                 entry["reply"]["files"] = [path for page in outcome["deletable"] for path in self._paths(page)]
         self._learn(data, entry)
         return entry
+
+    def _call(self, entry: Json, path: str, body: Json, timeout_s: float, key: str | None = None) -> Json:
+        reply = self._api.call(path, body, timeout_s, key)
+        if path == "check" and waivers.is_called_for(entry, reply["outcomes"][0].get("refusal")):
+            return self._api.call(path, body | {"waive": waivers.REASON}, timeout_s)
+        return reply
 
     def _paths(self, page: str) -> list[str]:
         """The data files of a manifest's page."""
@@ -108,8 +115,8 @@ class HttpClient(Client):
     def send(self, op: str, table: str, path: str, body: Json, key: str | None) -> Json:
         """Any request about a table that has rules of its own. A repeat under the same `key` takes effect once."""
         with self.operation(op, table=table, request=body | {"job": None}) as entry:
-            entry["output"] = self._api.call(
-                path, body, READ_TIMEOUT_S if path == "status" else 4 * LISTING_TIMEOUT_S, key
+            entry["output"] = self._call(
+                entry, path, body, READ_TIMEOUT_S if path == "status" else 4 * LISTING_TIMEOUT_S, key
             )
         return entry
 
@@ -190,11 +197,11 @@ class CommandClient(Client):
     def gate(self, op: str, data: Dataset, shard: int, certificate: str | None) -> Json:
         with self.operation(op, job=data.name, shard=shard, certificate=certificate) as entry:
             if certificate is None:
-                ended = self.run(entry, op, data.job_file, f"--shard={shard}")
+                ended = self.run_gate(entry, op, data.job_file, f"--shard={shard}")
             else:
                 file = data.job_file.with_name(f"{self._name}-certificate.json")
                 file.write_text(certificate)
-                ended = self.run(entry, op, file, f"--shard={shard}", f"--job={data.job_file}")
+                ended = self.run_gate(entry, op, file, f"--shard={shard}", f"--job={data.job_file}")
             if ended.returncode == 0:
                 entry["reply"] = {"certificate": certificate or ended.stdout}
                 if op == "release":
@@ -212,6 +219,12 @@ class CommandClient(Client):
             if ended.returncode:
                 raise NoAnswer(0, ended.stderr[-500:])
             entry["reply"] = {"lines": ended.stdout.splitlines()}
+
+    def run_gate(self, entry: Json, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
+        ended = self.run(entry, *arguments)
+        if ended.returncode == 1 and waivers.is_called_for(entry, ended.stderr):
+            return self.run(entry, *arguments, f"--waive={waivers.REASON}")
+        return ended
 
     def run(self, entry: Json, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
         command = [self._access.launcher, *arguments, "--server", ",".join(self._access.servers)]

@@ -4,6 +4,7 @@ what breaks it."""
 from collections.abc import Iterator
 from itertools import pairwise
 
+import waivers
 from documents import statement
 from record import Json
 
@@ -32,6 +33,7 @@ def check(entries: list[Json]) -> Iterator[tuple[str, str]]:
         for shown in entry["reply"].get("shards", []):
             if shown.get("code") == "work-store" or "No space left" in (shown.get("reason") or ""):
                 yield "a full disk only stalls", f"line {entry['line']}: {shown}"
+    yield from waivers.check(entries)
     yield from (("no secret shown", entry["what"]) for entry in entries if entry["op"] == "leak")
     for entry in entries:
         if entry["op"] == "terminate" and entry["code"] != 0:

@@ -310,6 +310,10 @@ def full_disk_refuses(entries: Record) -> None:
     _reread(entries)["shards"][-1].update(verdict="REFUSED", reason="No space left on device")
 
 
+def table_needs_a_waiver_for_itself(entries: Record) -> None:
+    _answered(entries, "check")[-1]["waivedFor"] = _answered(entries, "check")[-1]["job"]
+
+
 def key_is_logged(entries: Record) -> None:
     _append(entries, {"op": "leak", "what": "planted"})
 
@@ -527,6 +531,7 @@ PLANTS: list[tuple[Callable[[Record], None], str]] = [
     (minority_answers, "no answer without a majority"),
     (certificate_outlives_a_recovery, "a recovery voids all"),
     (full_disk_refuses, "a full disk only stalls"),
+    (table_needs_a_waiver_for_itself, "no refusal without a cause"),
     (key_is_logged, "no secret shown"),
     (majority_is_silent, "a majority answers"),
     (majority_is_silent_after_an_outage, "a majority answers"),
