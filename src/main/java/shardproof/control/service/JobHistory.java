@@ -61,11 +61,13 @@ public record JobHistory(Ledger ledger, EvidenceStore evidence) {
         Predicate<Event> asked = event -> request.shard() == null
                 || event.shard() == request.shard()
                 || (event.shard() == Event.WHOLE_JOB && erasures.contains(keyOf(event)));
-        custody.acts().stream().flatMap(act -> eventsOf(act, custody)).forEach(acts::add);
         shelvedReleases(custody).forEach(acts::add);
+        custody.acts().stream().flatMap(act -> eventsOf(act, custody)).forEach(acts::add);
         Deque<Event> untold = new ArrayDeque<>();
-        for (Event act :
-                acts.stream().sorted(Comparator.comparing(Event::at)).toList().reversed()) {
+        for (Event act : acts.stream()
+                .sorted(Comparator.comparing(JobHistory::timeOf))
+                .toList()
+                .reversed()) {
             if (!told.remove(keyOf(act))) {
                 untold.addFirst(act);
             }
@@ -75,8 +77,7 @@ public record JobHistory(Ledger ledger, EvidenceStore evidence) {
         List<Event> page = new ArrayList<>();
         for (Map.Entry<Integer, Event> next : stored.entrySet()) {
             List<Event> due = new ArrayList<>();
-            while (!untold.isEmpty()
-                    && untold.getFirst().at().compareTo(next.getValue().at()) < 0) {
+            while (!untold.isEmpty() && timeOf(untold.getFirst()).isBefore(timeOf(next.getValue()))) {
                 due.add(untold.removeFirst());
             }
             due.add(next.getValue());
@@ -149,6 +150,15 @@ public record JobHistory(Ledger ledger, EvidenceStore evidence) {
                 .map(Act::id)
                 .toList());
         return concerned;
+    }
+
+    /** An earlier version imported receipts without looking at their times. */
+    private static Instant timeOf(Event event) {
+        try {
+            return Instant.parse(event.at());
+        } catch (DateTimeParseException e) {
+            return Instant.EPOCH;
+        }
     }
 
     private static List<?> keyOf(Event event) {
