@@ -26,6 +26,9 @@ A failure has to outlast other audits, but the ledger kept only the last eight r
 | Cut old reports down to their failures | The service signs an audit's record from its report, so a cut one would be signed as if it were whole. |
 | Keep whole reports while a failure in them stands | Chosen, for entries of ledger format 10. A report that ended another failure of a kept report stays too, or that failure would come back. |
 
+At first an audit that could not read the archive, as for lack of heap, left its alarm until the next audit too. That said "stop deleting" of sound shards,
+so such an alarm also ends once a later run has the shard VERIFIED and no file is in doubt.
+
 **Cost.** A job keeps more than eight reports while failures stand. `overview` now goes through all jobs' obligations. A status with keys reads the damaged
 tenants of up to 20 shards from the work store, and the history of a shard with erased rows reads the volumes of acts. None of this was timed.
 A failure that 0.7.0 had already dropped shows again only at the next audit.

@@ -6,8 +6,9 @@
 
 **Cause.** A worker reported any error outside a task's own code as a stall, which is retried without limit. But a class that has failed to initialise never recovers.
 
-**Fix.** A `LinkageError` is reported as a crash, with its root cause, as it already was inside a task. Other workers then try the task, and it is refused after a few crashes.
+**Fix.** A `LinkageError` there ends the process with status 4, and prints its causes. The first attempt reported it as a crash of the task instead. That passed its unit test,
+but the real command still hung in its listing, and no longer said why.
 
-**Cost.** A worker in that state goes on failing its tasks until it is restarted.
+**Cost.** Such a worker has to be restarted.
 
 **Test.** `BrokenClassTest`.

@@ -107,6 +107,7 @@ public final class Main {
         // Picocli would look for Groovy and for JDBC's types.
         System.setProperty("picocli.disable.closures", "true");
         System.setProperty("picocli.converters.excludes", "java\\.sql\\..*");
+        Thread.setDefaultUncaughtExceptionHandler(Main::threadDied);
         int status = ExitCode.CRASHED;
         try {
             Preload.startFor(List.of(arguments));
@@ -119,6 +120,18 @@ public final class Main {
             crash.printStackTrace(System.err);
         } finally {
             exit(status);
+        }
+    }
+
+    /** Whatever waits for a thread that has met a broken class would wait for ever. */
+    private static void threadDied(Thread thread, Throwable cause) {
+        try {
+            System.err.println("The thread " + thread.getName() + " died:");
+            cause.printStackTrace();
+        } finally {
+            if (cause instanceof LinkageError) {
+                Runtime.getRuntime().halt(ExitCode.CRASHED);
+            }
         }
     }
 

@@ -140,16 +140,29 @@ final class CustodyView {
                 : null;
     }
 
-    /** The standing failure, unless acts have since ended every obligation that it was about. */
+    /** The standing failure, unless acts have since ended every obligation that it was about, or a run has read what it could not. */
     private @Nullable Failure failure(int shard) {
         Failure failure = failures.get(shard);
-        if (failure == null || failure.finding().owedRows() == null) {
-            return failure;
+        if (failure == null) {
+            return null;
+        }
+        if (failure.finding().owedRows() == null) {
+            boolean unread = failure.finding().code() != Code.UNACCOUNTED;
+            return (unread && isVerifiedSince(shard, failure.report())) ? null : failure;
         }
         List<String> unproved = failure.finding().unproved();
         return custody.open(shard).stream().anyMatch(owed -> unproved.isEmpty() || unproved.contains(owed.id()))
                 ? failure
                 : null;
+    }
+
+    private boolean isVerifiedSince(int shard, AuditReport report) {
+        String comparedAt = job.comparedAt();
+        return job.doubt() == null
+                && shard < job.shards().size()
+                && job.shown(shard).verdict() == Verdict.VERIFIED
+                && comparedAt != null
+                && Instant.parse(comparedAt).isAfter(Instant.parse(report.at()));
     }
 
     /** An audit's advice may not fit what a later erasure or acceptance has left. */

@@ -1,7 +1,6 @@
 package shardproof.worker;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -250,12 +249,12 @@ public final class Worker implements AutoCloseable {
                     files.begin();
                 });
             }
+        } catch (LinkageError e) {
+            // A class that has failed to load or initialise never recovers, so the thread's handler ends the process.
+            throw e;
         } catch (RuntimeException | Error e) {
-            // A stall is retried for ever, but a class that has failed to load or initialise never recovers.
-            Result trouble = e instanceof LinkageError
-                    ? new Result.Crashed(Throwables.getRootCause(e).toString(), null)
-                    : new Result.Stalled(String.valueOf(e.getMessage()));
-            report = new Report(assignment.id(), assignment.job(), assignment.revision(), trouble, 0, 0, 0);
+            Result stalled = new Result.Stalled(String.valueOf(e.getMessage()));
+            report = new Report(assignment.id(), assignment.job(), assignment.revision(), stalled, 0, 0, 0);
         }
         LOG.debug(
                 "Task {} began at {} and took {} ms",

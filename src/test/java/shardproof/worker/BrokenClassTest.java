@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -17,22 +18,21 @@ import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.store.local.LocalStore;
 import shardproof.task.Assignment;
-import shardproof.task.Result;
 import shardproof.task.ScratchTask;
 
 class BrokenClassTest {
     @Test
-    void aClassThatCannotBeInitialisedIsACrashWithItsCauseAndNoStall(@TempDir Path folder) throws Exception {
+    void aClassThatCannotBeInitialisedReachesTheHandlerThatEndsTheProcess(@TempDir Path folder) throws Exception {
         var task = new Assignment("task", "job", "revision", new ScratchTask.Delete(List.of()), false);
         var given = new AtomicBoolean();
-        var result = new CompletableFuture<Result>();
+        var died = new CompletableFuture<Throwable>();
+        var threads = Executors.newCachedThreadPool(Thread.ofPlatform()
+                .daemon()
+                .uncaughtExceptionHandler((_, cause) -> died.complete(cause))
+                .factory());
         Api leader = new Api() {
             @Override
             public <R> R call(Request<R> request) {
-                if (request instanceof Request.Finish finish) {
-                    result.complete(finish.reports().getFirst().result());
-                    return request.replyType().cast(new Reply.Done());
-                }
                 if (request instanceof Request.Poll) {
                     Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
                     return request.replyType()
@@ -43,9 +43,8 @@ class BrokenClassTest {
             }
         };
 
-        try (Worker _ = Worker.start("worker", leader, new LocalStore(), folder, 1)) {
-            assertThat(result.get(1, TimeUnit.MINUTES))
-                    .isEqualTo(new Result.Crashed("java.io.IOException: Too many open files", null));
+        try (Worker _ = Worker.start("worker", leader, new LocalStore(), folder, 1, threads, TaskRunner::run)) {
+            assertThat(died.get(1, TimeUnit.MINUTES)).hasRootCauseMessage("Too many open files");
         }
     }
 }

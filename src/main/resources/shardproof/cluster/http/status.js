@@ -204,7 +204,7 @@ function showRun({ shards, progress, comparedAt, auditedAt, lastAudit, erasures,
 
 /** A released shard whose verdict has since changed shows that verdict, and its release as a second mark. No shard with an alarm looks safe. */
 function kindsOf(shard, doubt) {
-  const kind = shard.alarms && shard.verdict !== "MISMATCH" ? "alarmed"
+  const kind = shard.alarms && UNREMARKABLE.includes(shard.verdict) ? "alarmed"
     : shard.verdict === "VERIFIED" && doubt ? "doubt" : isObjected(shard) ? "objected" : shard.verdict;
   if (kind === "VERIFIED" && shard.released) return ["released"];
   return wasReleased(shard) ? [kind, "ever-released"] : [kind];
@@ -251,7 +251,8 @@ function showFindings(shards) {
   const lost = shards.filter(hasLostRelease);
   const differing = shards.filter((shard) => differsSinceRelease(shard) && !hasLostRelease(shard));
   const alarms = [...Map.groupBy(
-    shards.flatMap(({ shard, alarms = [] }) => alarms.map((each) => ({ shard, ...each }))), (each) => each.code).values()];
+    shards.filter((shard) => !hasLostRelease(shard)).flatMap(({ shard, alarms = [] }) => alarms.map((each) => ({ shard, ...each }))),
+    (each) => each.code).values()];
   const ranged = shards.filter((shard) => shard.sourceRowsOutside > 0);
   const late = shards.filter(hasLateFiles);
   const offending = totals(shards.filter((shard) => shard.verdict === "MISMATCH"));
@@ -350,7 +351,7 @@ function offender({ kind, key, sourceFiles, archiveFiles, archiveCopy, columns, 
     names.length >= MAX_FILES_OF_A_KEY && `More ${side} files may hold it.`,
   ];
   return [kind, [
-    values.map(([column, value]) => code(value === null ? `${column}=NULL` : `${column}="${value}"`)),
+    code(values.map(([column, value], index) => [index > 0 && element("br"), value === null ? `${column}=NULL` : `${column}="${value}"`])),
     mustStay({ kind, sourceFiles, archiveCopy, misplacedIn })
       ? alarm(COPIES[archiveCopy] ?? "no copy in the archive is known: keep this row")
       : misplacedIn === "archive"
@@ -408,7 +409,7 @@ function showShard({ name, doubt, shard, keyColumns, events, envelope }) {
     hasLostRelease(shard)
       ? alarm("This shard was released, so its source may be gone, and its released rows were not found. ", keepArchive([shard]))
       : element("p", {}, KINDS[kinds[0]].advice),
-    shard.alarms?.map((each) => alarm(alarmText(each))),
+    shard.alarms?.map((each) => (hasLostRelease(shard) ? warning : alarm)(alarmText(each))),
     shard.sourceRowsOutside > 0 && outsideRange([shard]),
     hasLateFiles(shard) && warning("Its source has taken files that no release covers."),
     shard.reason && warning(shard.code && [code(shard.code), ": "], shard.reason),
