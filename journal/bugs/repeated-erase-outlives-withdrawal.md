@@ -6,7 +6,7 @@
 
 **Cause.** Each command was a new act.
 
-**Fix.** A selection that an open erasure of the same job has, in any order of lines, gets that erasure. The test runs under the fence, so twins that
+**Fix.** A selection that one of the job's open erasures has, in any order of lines, gets that erasure. The test runs under the fence, so twins that
 race meet it too.
 
 **Cost.** Two requests with different reasons for the same rows share one act while it is open.

@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Ascii;
@@ -87,7 +86,11 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
         List<Act> acts = ids.stream()
                 .flatMap(id -> Stream.ofNullable(ledger.findAct(id)))
                 .toList();
-        String job = requireNonNullElse(request.name(), acts.getFirst().job());
+        // A repeat under any of its jobs gets the erasure, so each of them may withdraw it.
+        String named = request.name();
+        String job = named == null || Statements.record(acts.getFirst()).jobs().contains(named)
+                ? acts.getFirst().job()
+                : named;
         if (request instanceof Request.Retire
                 || !request.shards().isEmpty()
                 || acts.size() < ids.size()

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Reply;
+import shardproof.api.Request;
 import shardproof.api.ShardStatus;
 import shardproof.certificate.ActRecord;
 import shardproof.common.BadInputException;
@@ -242,6 +243,18 @@ class ErasureJobsTest extends OnErasures {
         site.write("job.yaml", moved);
         assertThat(ask(null, true, false, 0).code()).isEqualTo(Code.ARCHIVE_ABSENT);
         passes(3);
+    }
+
+    @Test
+    void aRepeatUnderAnotherOfItsJobsIsTheSameErasure() throws Exception {
+        Wave second = new Wave(2, "lake/", "millis", "created").release();
+        new Wave(1, "lake/", "micros", "created").release();
+        ActRecord act = erase(BEFORE_2020);
+        second.keepFrom(0);
+        assertThat(erase(BEFORE_2020)).isEqualTo(act);
+        recorded(site.call(new Request.Withdraw("wave-2", List.of(), List.of(act.id()), "a mistake", false)));
+        second.keepFrom(1);
+        assertThat(new Auditor(site).findings()).isEqualTo(FAILED);
     }
 
     @Test

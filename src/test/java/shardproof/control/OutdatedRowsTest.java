@@ -141,9 +141,11 @@ class OutdatedRowsTest extends OnErasures {
         assertThat(ask(tenants(3), true, false).code()).isNull();
     }
 
-    @Test
-    void someErasedRowsOfACheckedShardAreToldFromLateOnes() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void someErasedRowsOfACheckedShardAreToldFromLateOnes(boolean wider) throws Exception {
         check();
+        site.verifyAs(wider ? WIDER : Site.JOB);
         erase(tenants(3));
         site.delete(archive(3));
         passes();

@@ -107,10 +107,12 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                 .offLoop(() -> new ErasureLog(scanned.session())
                         .read(open)
                         .map(other -> new Relation(
-                                own.selection().isSameAs(other.selection()),
+                                other.appliesTo(job) && selectAlike(own, other.in(job)),
                                 ErasureRule.clash(own, open.id(), other.in(job)))))
                 .thenAccept(found -> found.ifPresent(relation -> {
-                    if (relation.same() && open.job().equals(selector.named().getFirst())) {
+                    if (relation.same()
+                            && job.name().equals(selector.named().getFirst())
+                            && scanned.open().custody().erasure(open.id()) != null) {
                         total.repeated = open.id();
                     }
                     // One with nothing left is open only because a dry run closes none, or a loss keeps it so.
@@ -118,6 +120,12 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                         total.refusals.add(relation.clash());
                     }
                 }));
+    }
+
+    private static boolean selectAlike(Selector one, Selector other) {
+        return one.selection().isSameAs(other.selection())
+                && one.columns().equals(other.columns())
+                && one.settings().equals(other.settings());
     }
 
     private record Relation(boolean same, @Nullable Refusal clash) {}

@@ -301,9 +301,7 @@ public final class ArchiveProofs {
         if (proof.way() != Prover.Way.UNCHANGED_FILES && isOutdated(proof.by())) {
             return completedFuture(true);
         }
-        if (!(proof.by() instanceof Heir left)
-                || !Remainder.isFinal(left)
-                || !left.isReadAs(job.terms(), job.context().hashKey())) {
+        if (!(proof.by() instanceof Heir left) || !Remainder.isFinal(left) || !ProofRule.compares(job.job(), left)) {
             return completedFuture(false);
         }
         return left.of().stream()
