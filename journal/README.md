@@ -3,12 +3,12 @@
 Each entry records one decision: the problem, the options with their numbers, and what failed. Entries are not rewritten when the
 product changes, so this index marks those that a later one has replaced. [The manual](../docs) describes today's product.
 
-[`bugs/`](bugs) has a note on each bug that was found up to 0.6.0. Many of their fixes have given way to the rules in the first two sections.
+[`bugs/`](bugs) has a note on each bug. Many of the fixes up to 0.6.0 have given way to the rules in the first two sections.
 
 ## Custody: releases, audits and restores
 
 - [One record of what an archive owes](obligations.md)
-- [The gate](the-gate.md)
+- [The gate](the-gate.md) is **replaced in part** by [no-guess-at-the-gate.md](no-guess-at-the-gate.md).
 - [Top-ups, and picking rows by their keys](top-ups.md)
 - [Advice for an archive that may be a copy](advice-in-copies.md)
 - [How far an act or a cover reaches](reach-of-acts.md)
@@ -27,6 +27,13 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Removing evidence](removing-evidence.md)
 - [A release writes each name by itself](whole-names.md)
 - [What a command may print, and when it may exit with 0](command-safety.md)
+- [What an edit adds to an obligation](amended-terms.md)
+- [Erasures that 0.7.0 got wrong](doubtful-acts.md)
+- [The jobs of an erasure](jobs-of-an-erasure.md)
+- [Joining a bundle's history with the ledger's](joining-histories.md)
+- [What a lost manifest may permit](lost-evidence.md)
+- [No guess at the gate](no-guess-at-the-gate.md)
+- [Outdated digests](outdated-digests.md)
 
 ## Whom to believe
 
@@ -47,6 +54,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Versions of local files](local-versions.md)
 - [Seeing that two folders are one](folder-identity.md)
 - [Deciding overlap on text](paths-and-overlap.md) is **replaced in part** by [folder-identity.md](folder-identity.md).
+- [Evidence against an assumption](evidence-against-assumptions.md)
 
 ## Verdicts and the ledger
 
@@ -106,6 +114,9 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Estimating 100 million files from a few hundred requests](sampling-a-listing.md)
 - [What else a footer says, and who believes it](second-schemas.md)
 - [Defaults, units, intervals and renamed columns](columns-of-real-tables.md)
+- [What a deletion from a database may rest on](database-guards.md)
+- [Reading CSV exactly](reading-csv-exactly.md)
+- [What engines read from a table](what-engines-read.md)
 
 ## Stores
 

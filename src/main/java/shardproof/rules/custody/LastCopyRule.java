@@ -93,12 +93,13 @@ public record LastCopyRule(Job job, SideSettings side, SourceTraits traits) {
         if (obligation.isBlank()) {
             return new Refusal(
                     Code.RELEASED_ROWS_AT_RISK,
-                    ("this ledger may have lost a release of shard %d of the job %s, and the source may hold the last lasting copy of its column %s."
+                    ("this ledger may have lost a release of shard %d of the job %s (obligation %s), and the source may hold the last lasting copy of its column %s."
                                     + " Restore that job's latest bundle or verify it, or `withdraw` its unreleased shards if nothing of them was deleted;"
                                     + " --waive REASON gives up what this job does not keep")
                             .formatted(
                                     obligation.shard(),
                                     obligation.job(),
+                                    obligation.id(),
                                     lostColumns(owed).getFirst()));
         }
         if (fleeting != null || !keepsLongEnough(owed)) {
