@@ -5,11 +5,19 @@ import static shardproof.control.Site.archive;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import shardproof.api.Request;
 import shardproof.api.ShardStatus;
+import shardproof.common.Code;
+import shardproof.ledger.CustodyCommand;
+import shardproof.ledger.JobState;
+import shardproof.rules.custody.Home;
+import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.Proofs;
 
-/** The archive has moved between a backup of the ledger and a bundle. */
+/** Where owed rows are looked for after a restore or an upgrade. */
 class RestoredHomesTest extends OnRestores {
     @Test
     void theKeptJobFollowsTheLatestBundleAndNoOlderOne() throws Exception {
@@ -54,6 +62,29 @@ class RestoredHomesTest extends OnRestores {
         assertThat(findings()).isEqualTo(PASSED);
         site.delete("new/" + archive(3));
         assertThat(findings()).contains("0 released-rows-differ");
+    }
+
+    /** A verify that only bears a verdict out pins the job's places, but records no home. */
+    @Test
+    void aHomeFromBeforePinsIsProvedAtThePlaceThatItsJobHasPinnedSince() throws Exception {
+        releaseAll();
+        JobState job = ledger().state("notes");
+        Map<String, Home> unpinned = job.custody().open().stream()
+                .collect(Collectors.toMap(
+                        Obligation::id,
+                        owed -> Home.of(owed.terms(), owed.home().node())));
+        site.append(new CustodyCommand.Prove("notes", job.revision(), Proofs.ofHomes(unpinned)));
+        site.write("other/" + Site.source(0), Row.range(0, 7, 9));
+        site.write("other/" + archive(0), Row.range(0, 7, 9));
+        site.verifyAs(Site.JOB
+                .replace("name: notes", "name: other")
+                .replace("path: ", "path: other/")
+                .replace("archive:\n", "archive:\n  keptUntil: 2999-01-01\n"));
+
+        site.move(archive(3), "aside");
+        assertThat(site.release(0, null).code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+        site.move("aside", archive(3));
+        assertThat(site.release(0, null).refusal()).isNull();
     }
 
     private void writeNewArchive() throws IOException {

@@ -87,7 +87,7 @@ public final class HomeProofs {
         Map<Home, Map<Obligation, List<Provable>>> byHome = new LinkedHashMap<>();
         for (Obligation obligation : owed) {
             for (Provable record : lineage(obligation)) {
-                byHome.computeIfAbsent(record.home().withNode(null), _ -> new LinkedHashMap<>())
+                byHome.computeIfAbsent(pinned(record.home(), obligation), _ -> new LinkedHashMap<>())
                         .computeIfAbsent(obligation, _ -> new ArrayList<>())
                         .add(record);
             }
@@ -104,6 +104,13 @@ public final class HomeProofs {
                                 .forEach(proved::add);
                     }));
         });
+    }
+
+    /** A home without its node. One from before pins takes the place that its job has pinned for the same archive since. */
+    private Home pinned(Home home, Obligation owed) {
+        JobState owner = jobs.get(owed.job());
+        boolean same = owner != null && home.isArchiveOf(Home.of(owner.job(), null, null));
+        return same ? Objects.requireNonNull(owner).home(null) : home.withNode(null);
     }
 
     /** By id, why the files that gave these proofs may go while their rows are owed. */
