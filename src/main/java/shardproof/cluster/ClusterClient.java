@@ -1,5 +1,6 @@
 package shardproof.cluster;
 
+import java.util.function.LongConsumer;
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import java.io.IOException;
@@ -88,11 +89,25 @@ public final class ClusterClient implements Api {
 
     @Override
     public <R> R call(Request<R> request) {
+        return call(request, _ -> {});
+    }
+
+    /** This client, telling {@code answeredIn} the epoch of each answer or refusal before it is returned. */
+    Api reporting(LongConsumer answeredIn) {
+        return new Api() {
+            @Override
+            public <R> R call(Request<R> request) {
+                return ClusterClient.this.call(request, answeredIn);
+            }
+        };
+    }
+
+    private <R> R call(Request<R> request, LongConsumer answeredIn) {
         try {
             Request<R> sent = Request.Named.ifNeeded(() -> UUID.randomUUID().toString(), request);
             return (sent instanceof Request.Named<R> named
-                            ? new Call<>(named.request(), named.name())
-                            : new Call<>(sent, null))
+                            ? new Call<>(named.request(), named.name(), answeredIn)
+                            : new Call<>(sent, null, answeredIn))
                     .run();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -120,10 +135,12 @@ public final class ClusterClient implements Api {
     private final class Call<R> {
         private final Request<R> request;
         private final @Nullable String name;
+        private final LongConsumer answeredIn;
         private long giveUpAtNanos;
         private int silences;
 
-        Call(Request<R> request, @Nullable String name) {
+        Call(Request<R> request, @Nullable String name, LongConsumer answeredIn) {
+            this.answeredIn = answeredIn;
             this.name = name;
             this.request = request;
         }
@@ -207,7 +224,11 @@ public final class ClusterClient implements Api {
         }
 
         private R interpret(ControlTransport.Response response) throws IOException {
+            if (response.status() == Problem.NOT_LEADER) {
+                throw new IOException(response.parse(Problem.class).error());
+            }
             fence.admit(response.epoch());
+            answeredIn.accept(response.epoch());
             if (response.status() == HttpURLConnection.HTTP_OK) {
                 R reply = response.parse(request.replyType());
                 if (reply instanceof Reply.Assigned assigned) {
@@ -217,9 +238,6 @@ public final class ClusterClient implements Api {
             }
             Problem problem = response.parse(Problem.class);
             String error = problem.error();
-            if (response.status() == Problem.NOT_LEADER) {
-                throw new IOException(error);
-            }
             if (response.status() < HttpURLConnection.HTTP_INTERNAL_ERROR) {
                 throw new BadInputException(problem.code(), error);
             }

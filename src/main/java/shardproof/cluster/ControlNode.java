@@ -98,7 +98,7 @@ public final class ControlNode implements Closeable {
                 .orElseThrow(() -> new BadInputException(
                         credential.folder() + " is the credential of " + name + ", which --controls does not list"));
         if (config.recover() != null) {
-            requireMembers("--lost", config.recover().lost(), config.controls());
+            requireMembers("--lost", config.recover().lostNodes(), config.controls());
         }
         Member bound = config.listen() == null
                 ? self

@@ -21,7 +21,8 @@ import shardproof.log.NotLeaderException;
 
 /**
  * A {@link ControlService} as a cluster runs it. The ledger learns each worker's credential before any of its results, a
- * reply waits until what it shows is settled in the log, and nothing is appended after {@link #close}.
+ * reply waits until what it shows is settled in the log and a recovery is ruled out, and
+ * nothing is appended after {@link #close}.
  */
 final class LeaderService implements Service, AutoCloseable {
     private static final Executor IN_A_SECOND = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
@@ -71,13 +72,34 @@ final class LeaderService implements Service, AutoCloseable {
             failOnStall(reply);
         }
         if (!reply.isDone()) {
-            var _ = control.handle(caller, request)
-                    .thenCompose(value -> log.settled().thenApply(_ -> value))
+            Log.Stake stake = stakeOf(request);
+            var _ = requireNoRecovery(stake)
+                    .thenCompose(_ -> control.handle(caller, request))
+                    .thenCompose(value -> log.settled()
+                            // The work may have taken longer than a recovery does.
+                            .thenCompose(_ -> requireNoRecovery(stake))
+                            .thenApply(_ -> value))
                     .whenComplete((value, failure) -> {
                         var _ = failure == null ? reply.complete(value) : reply.completeExceptionally(failure);
                     });
         }
         return reply;
+    }
+
+    private static Log.Stake stakeOf(Request<?> request) {
+        return switch (request) {
+            case Request.Named<?> named -> stakeOf(named.request());
+            case Request.Check _, Request.Erase _, Request.Ending _ -> Log.Stake.DELETION;
+            default -> Log.Stake.ANSWER;
+        };
+    }
+
+    private CompletableFuture<Void> requireNoRecovery(Log.Stake stake) {
+        return log.ruleOutRecovery(stake).thenAccept(doubt -> {
+            if (doubt.isPresent()) {
+                throw new UnavailableException(doubt.get());
+            }
+        });
     }
 
     /** A stalled log may wait for hours, and an operator should hear why. */

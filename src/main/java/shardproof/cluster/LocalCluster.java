@@ -131,7 +131,7 @@ public final class LocalCluster {
         if (restart != null) {
             List<Member> members = LocalLayout.members(plan.servers());
             ControlNode.requireMembers("--from", List.of(restart.node()), members);
-            ControlNode.requireMembers("--lost", restart.recovery().lost(), members);
+            ControlNode.requireMembers("--lost", restart.recovery().lostNodes(), members);
             // A refusal must not leave a recovery under way.
             refusePaused(running);
             // A node named by mistake a moment ago could recover from its own log while the right one restarts.

@@ -1,5 +1,7 @@
 package shardproof.cluster;
 
+import java.util.function.LongConsumer;
+import java.util.OptionalLong;
 import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
@@ -56,7 +58,7 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
     private final String name;
     private final ControlNode.Config config;
     private final Store store;
-    private final LoadingCache<Token, Api> leaderClients;
+    private final LoadingCache<Token, ClusterClient> leaderClients;
     private final Followers followers;
     volatile @Nullable ReplicatedLog replica;
     private final RevocationList revoked;
@@ -94,7 +96,7 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
                 .build(CacheLoader.from(caller -> ClusterClient.toLeader(
                         String.join(",", servers()),
                         new ControlTransport(config.credential(), caller),
-                        EpochFence.atLeast(this::epoch))));
+                        EpochFence.atLeast(() -> epoch().orElse(0)))));
         revocations.start();
     }
 
@@ -123,11 +125,11 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
     }
 
     @Override
-    public Api leader(Token caller) {
+    public Api leader(Token caller, LongConsumer answeredIn) {
         if (!trustsPeers()) {
             throw new NotLeaderException("this node trusts no other yet, and so passes no request on");
         }
-        return leaderClients.getUnchecked(caller);
+        return leaderClients.getUnchecked(caller).reporting(answeredIn);
     }
 
     @Override
@@ -136,9 +138,9 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
     }
 
     @Override
-    public long epoch() {
+    public OptionalLong epoch() {
         ReplicatedLog running = replica;
-        return running == null ? 0 : running.epoch();
+        return running == null ? OptionalLong.empty() : running.epoch();
     }
 
     @Override

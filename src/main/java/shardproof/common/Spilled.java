@@ -1,5 +1,7 @@
 package shardproof.common;
 
+import com.google.common.annotations.VisibleForTesting;
+import java.io.IOError;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.hash.HashCode;
@@ -41,7 +43,8 @@ public final class Spilled {
     /** Files for values that live about equally long, since one value keeps a whole file. */
     public static final class Area {
         /** Not a channel, which one interrupted thread would close for all. */
-        private @Nullable RandomAccessFile filling;
+        @VisibleForTesting
+        @Nullable RandomAccessFile filling;
 
         public Spilled put(byte[] bytes) {
             if (bytes.length > MOST_HEAP_BYTES) {
@@ -86,7 +89,11 @@ public final class Spilled {
             }
             return bytes;
         } catch (IOException e) {
-            throw new UncheckedIOException("a temporary file of the ledger cannot be read; restart this node", e);
+            // This process has lost a part of its ledger. The caller may swallow even an Error, so a node's handler, which
+            // ends the process, is told directly.
+            var lost = new IOError(new IOException("a temporary file of the ledger cannot be read; start again", e));
+            Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), lost);
+            throw lost;
         }
     }
 }

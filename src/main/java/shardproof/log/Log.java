@@ -36,6 +36,20 @@ public interface Log {
         return CompletableFuture.completedFuture(null);
     }
 
+    /** What would rest on a reply, and so how sure its sender must be. */
+    enum Stake {
+        ANSWER,
+        DELETION
+    }
+
+    /**
+     * Completes empty once it is known that no recovery had put another log in this one's place before this call. If that
+     * cannot be shown within seconds, it completes with the cause, and the log stays usable.
+     */
+    default CompletableFuture<Optional<String>> ruleOutRecovery(Stake stake) {
+        return CompletableFuture.completedFuture(Optional.empty());
+    }
+
     /** Why appends and barriers have been waiting for long, if they have. Reads are confirmed meanwhile. */
     default Optional<String> stall() {
         return Optional.empty();

@@ -92,6 +92,20 @@ class ClusterClientTest {
         assertThat(controls.calls).isEmpty();
     }
 
+    /** The second node has not heard of the recovery yet, and the third has only just started. */
+    @Test
+    void aRelayedAnswerStatesTheLeadersEpochAndANodeThatKnowsNoneStatesNone() throws IOException, InterruptedException {
+        controls.epochs = List.of(1L, 0L, -1L);
+        String token = controls.token(Role.READER);
+
+        for (int node = 0; node < 3; node++) {
+            var answer = controls.send(node, "/v1/overview", token, "{}");
+            assertThat(answer.statusCode()).isEqualTo(HttpURLConnection.HTTP_OK);
+            assertThat(answer.headers().allValues("Shardproof-Epoch")).containsExactly("1");
+        }
+        assertThat(controls.send(2, "/v1/node", token, null).headers().allValues("Shardproof-Epoch")).isEmpty();
+    }
+
     /** The client learns of no other node that it can reach, as behind a forwarded port. */
     @Test
     void goesThroughAFollowerWhileTheLeaderIsOutOfReach() {

@@ -1,5 +1,7 @@
 package shardproof.cluster;
 
+import java.util.function.LongConsumer;
+import java.util.OptionalLong;
 import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
@@ -166,8 +168,8 @@ final class FakeControls implements Closeable {
         }
 
         @Override
-        public long epoch() {
-            return epochs.get(index);
+        public OptionalLong epoch() {
+            return epochs.get(index) < 0 ? OptionalLong.empty() : OptionalLong.of(epochs.get(index));
         }
 
         @Override
@@ -176,11 +178,11 @@ final class FakeControls implements Closeable {
         }
 
         @Override
-        public Api leader(Token caller) {
+        public Api leader(Token caller, LongConsumer answeredIn) {
             return ClusterClient.toLeader(
                     String.join(",", urls()),
                     new ControlTransport(credential, caller),
-                    EpochFence.atLeast(this::epoch));
+                    EpochFence.atLeast(() -> epoch().orElse(0))).reporting(answeredIn);
         }
 
         @Override

@@ -1,5 +1,7 @@
 package shardproof.cluster;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,18 +29,12 @@ import shardproof.store.Stores;
 class LeaderServiceTest {
     private volatile boolean waiting;
     private volatile boolean stalled;
+    private volatile boolean leased = true;
+    private final AtomicInteger readingsLeft = new AtomicInteger(Integer.MAX_VALUE);
 
     @Test
     void aStalledLogFailsWritesWithItsCauseAndAnswersReads(@TempDir Path folder) throws Exception {
-        var ledger = new Ledger();
-        try (var controls = new FakeControls(folder.resolve("credentials"));
-                LocalLog log = LocalLog.open(folder.resolve("ledger"), ledger);
-                Store store = Stores.open(Map.of());
-                var service = new LeaderService(
-                        ledger,
-                        stallable(log),
-                        new Authenticator(controls.credential(Role.CONTROL)).revoked(),
-                        own -> ControlService.start(ledger, own, store, folder + "/work/", Duration.ZERO))) {
+        serve(folder, service -> {
             String id =
                     service.handle("operator", new Request.Overview()).join().id();
             waiting = true;
@@ -52,6 +48,45 @@ class LeaderServiceTest {
             }
             assertThat(service.handle("operator", new Request.Overview()).join().id())
                     .isEqualTo(id);
+        });
+    }
+
+    @Test
+    void aRecoveryIsRuledOutBeforeARequestAndAgainBeforeItsReply(@TempDir Path folder) throws Exception {
+        serve(folder, service -> {
+            var check = new Request.Check(null, List.of(), false);
+            var withdrawal = new Request.Named<>("once", new Request.Withdraw("job", List.of(0), List.of(), "a trial", false));
+            service.handle("operator", check).join();
+
+            for (Request<?> request : List.of(check, withdrawal)) {
+                readingsLeft.set(0);
+                assertUnavailable(service, request);
+            }
+            service.handle("operator", new Request.Overview()).join();
+            readingsLeft.set(1);
+            assertUnavailable(service, check);
+            leased = false;
+            assertUnavailable(service, new Request.Overview());
+        });
+    }
+
+    private static void assertUnavailable(LeaderService service, Request<?> request) {
+        assertThatThrownBy(service.handle("operator", request)::join)
+                .hasCauseInstanceOf(UnavailableException.class)
+                .hasMessageContaining("no store");
+    }
+
+    private void serve(Path folder, Consumer<LeaderService> test) throws Exception {
+        var ledger = new Ledger();
+        try (var controls = new FakeControls(folder.resolve("credentials"));
+                LocalLog log = LocalLog.open(folder.resolve("ledger"), ledger);
+                Store store = Stores.open(Map.of());
+                var service = new LeaderService(
+                        ledger,
+                        stallable(log),
+                        new Authenticator(controls.credential(Role.CONTROL)).revoked(),
+                        own -> ControlService.start(ledger, own, store, folder + "/work/", Duration.ZERO))) {
+            test.accept(service);
         }
     }
 
@@ -70,6 +105,12 @@ class LeaderServiceTest {
             @Override
             public CompletableFuture<Void> confirm() {
                 return log.barrier();
+            }
+
+            @Override
+            public CompletableFuture<Optional<String>> ruleOutRecovery(Stake stake) {
+                boolean shown = stake == Stake.ANSWER ? leased : readingsLeft.getAndDecrement() > 0;
+                return CompletableFuture.completedFuture(shown ? Optional.empty() : Optional.of("no store"));
             }
 
             @Override

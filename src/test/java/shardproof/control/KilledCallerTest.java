@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import java.util.function.LongConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.verdicts;
@@ -229,7 +230,7 @@ class KilledCallerTest extends OnSite {
         }
 
         @Override
-        public Api leader(Token caller) {
+        public Api leader(Token caller, LongConsumer answeredIn) {
             throw new IllegalStateException("a leader forwards nothing");
         }
     }

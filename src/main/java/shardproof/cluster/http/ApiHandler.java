@@ -1,5 +1,8 @@
 package shardproof.cluster.http;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongConsumer;
+import java.util.OptionalLong;
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
@@ -98,14 +101,18 @@ final class ApiHandler {
     }
 
     void handle(ServerExchange exchange) throws IOException {
-        // Taken before the answer is, so that no old answer goes out under a newer epoch.
-        exchange.replyHeaders().put(Routes.EPOCH_HEADER, backend.epoch());
+        stateEpoch(exchange, backend.epoch());
         try {
             route(exchange, exchange.path());
         } catch (RuntimeException e) {
             HttpFailure failure = failure(e);
             send(exchange, failure.status(), Content.json(failure.problem()));
         }
+    }
+
+    /** A node's own epoch is taken before its answer is, so that no old answer goes out under a newer one. */
+    private static void stateEpoch(ServerExchange exchange, OptionalLong epoch) {
+        epoch.ifPresent(number -> exchange.replyHeaders().put(Routes.EPOCH_HEADER, number));
     }
 
     private void route(ServerExchange exchange, String path) throws IOException {
@@ -134,6 +141,7 @@ final class ApiHandler {
         } else if (path.equals(Routes.NODE)) {
             requireMethod(exchange, "GET");
             authenticate(exchange);
+            stateEpoch(exchange, backend.epoch());
             send(exchange, HTTP_OK, Content.json(backend.health()));
         } else if (path.equals(Routes.HEALTH)) {
             requireMethod(exchange, "GET");
@@ -213,13 +221,20 @@ final class ApiHandler {
     }
 
     private Content reply(ServerExchange exchange, Request<?> request, Token caller, boolean here) throws IOException {
+        // The request may have waited through an election, and the answer of another node comes in that node's epoch.
+        var epoch = new AtomicReference<>(backend.epoch());
+        LongConsumer relayed = number -> epoch.set(OptionalLong.of(number));
         Object reply;
-        if (request.role() == Role.OPERATOR) {
-            exchange.probeCaller();
-            var waiting = new Caller(caller.name(), exchange::hasEnded);
-            reply = here ? ask(waiting, request) : passOn(waiting, backend.leader(caller), request);
-        } else {
-            reply = here ? ask(caller, request) : backend.leader(caller).call(request);
+        try {
+            if (request.role() == Role.OPERATOR) {
+                exchange.probeCaller();
+                var waiting = new Caller(caller.name(), exchange::hasEnded);
+                reply = here ? ask(waiting, request) : passOn(waiting, backend.leader(caller, relayed), request);
+            } else {
+                reply = here ? ask(caller, request) : backend.leader(caller, relayed).call(request);
+            }
+        } finally {
+            stateEpoch(exchange, epoch.get());
         }
         return bulkhead.compute(caller.role(), () -> Content.json(reply));
     }

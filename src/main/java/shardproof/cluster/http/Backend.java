@@ -1,5 +1,7 @@
 package shardproof.cluster.http;
 
+import java.util.function.LongConsumer;
+import java.util.OptionalLong;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Api;
@@ -12,9 +14,9 @@ import shardproof.store.Place;
 public interface Backend {
     NodeHealth health();
 
-    /** How many recoveries lie behind this node's answers. It never falls. */
-    default long epoch() {
-        return 0;
+    /** How many recoveries lie behind this node's answers. It never falls, and is empty until the node has known a leader. */
+    default OptionalLong epoch() {
+        return OptionalLong.of(0);
     }
 
     /** False while this node cannot know whether another control node is revoked. */
@@ -26,8 +28,12 @@ public interface Backend {
     @Nullable
     Service service();
 
-    /** A line to whichever node leads, with the caller's own rights. */
-    Api leader(Token caller);
+    /**
+     * A line to whichever node leads, with the caller's own rights.
+     *
+     * @param answeredIn is told the epoch of each answer
+     */
+    Api leader(Token caller, LongConsumer answeredIn);
 
     /** Answers {@link Routes#VOTE}. Unlike the other calls, it may wait for a mount or for keys. */
     default Vote vote(TopFolders folders) {

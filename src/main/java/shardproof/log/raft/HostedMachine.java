@@ -108,10 +108,15 @@ public final class HostedMachine {
         return batches.get();
     }
 
+    /** Whether a leader has committed the recovery that began this epoch. The first epoch needs none. */
+    public synchronized boolean hasRecorded(Epoch current) {
+        applyDeferred();
+        return epoch == current.number();
+    }
+
     /** What a new leader must commit before it serves. Any leader does, since the one that recovered may have died. */
     public synchronized List<byte[]> openingEntries(Epoch current) {
-        applyDeferred();
-        if (epoch != current.number()) {
+        if (!hasRecorded(current)) {
             return List.of(machine.recoveryEntry(current.cause()));
         }
         return doubtedTerm() == 0 ? List.of() : List.of(machine.doubtEntry(UNWITNESSED));

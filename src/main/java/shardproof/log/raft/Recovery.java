@@ -1,5 +1,6 @@
 package shardproof.log.raft;
 
+import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableSortedSet;
@@ -8,11 +9,22 @@ import java.util.Set;
 /**
  * An operator's consent to go on without a majority's disks.
  *
- * @param lost the control nodes whose logs the operator gives up, whatever they may hold
+ * @param lost the control nodes whose logs the operator gives up, whatever they may hold, and any whole epoch
+ *     that is given up, as {@code epoch:NUMBER}
  */
 public record Recovery(String reason, Set<String> lost) {
+    private static final String EPOCH = "epoch:";
+
     public Recovery {
         checkArgument(!reason.isBlank(), "a recovery needs a reason");
         lost = ImmutableSortedSet.copyOf(lost);
+    }
+
+    public List<String> lostNodes() {
+        return lost.stream().filter(name -> !name.matches(EPOCH + "[1-9][0-9]*")).toList();
+    }
+
+    public boolean givesUpEpoch(long number) {
+        return lost.contains(EPOCH + number);
     }
 }

@@ -1,5 +1,6 @@
 package shardproof.log.raft.admission;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.Comparator;
@@ -50,6 +51,24 @@ public final class Admission {
                 && !sharing.isEmpty()
                 && sharing.stream().map(PeerState::presence).noneMatch(marks.presences()::contains);
         return apart ? Optional.of(unshared()) : Optional.empty();
+    }
+
+    /**
+     * Bars a node whose work store shows a later epoch. That epoch may be serving where this node cannot see it, and a
+     * further recovery would shut it and drop its entries. So none is advised, and one must give that epoch up by its number.
+     */
+    public static Optional<Wait> superseded(PeerState own, Marks marks, @Nullable Recovery recovery) {
+        long latest = marks.latestEpoch();
+        if (latest <= own.epoch().number() || (recovery != null && recovery.givesUpEpoch(latest))) {
+            return Optional.empty();
+        }
+        return Optional.of(new Wait(
+                "The work store shows that the cluster was recovered without this node, and has gone on in epoch "
+                        + latest + ". "
+                        + (recovery == null ? "" : "This node refuses a further recovery, which would drop that epoch's releases. ")
+                        + "Stop this node, or start it with the recovered cluster's --controls, so that it joins. If that"
+                        + " cluster has lost all its disks too, see \"After a recovery\" in docs/replication.md.",
+                false));
     }
 
     public static Wait unshared() {

@@ -1,5 +1,6 @@
 package shardproof.log.raft.admission;
 
+import com.google.common.base.Ticker;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -51,6 +52,7 @@ public final class HighWaterMarkStore implements AutoCloseable {
     private final ScheduledExecutorService reader = thread("log-mark-reader");
     private final ScheduledExecutorService pruner = thread("log-mark-pruner");
     private final SharedStoreCheck sharing;
+    private final EpochLease lease = new EpochLease(Ticker.systemTicker());
     private final Stopwatch sinceReading = Stopwatch.createStarted();
     private final AtomicBoolean hurried = new AtomicBoolean();
     private volatile MarkFiles.@Nullable Found lastRead;
@@ -108,6 +110,11 @@ public final class HighWaterMarkStore implements AutoCloseable {
         return sharing.isShared();
     }
 
+    /** Every reading of the marks renews it. */
+    public EpochLease lease() {
+        return lease;
+    }
+
     public Presence presence() {
         return sharing.own();
     }
@@ -150,7 +157,7 @@ public final class HighWaterMarkStore implements AutoCloseable {
     }
 
     public StoreAccess access() {
-        if (failure().isPresent() || !isShared()) {
+        if (failure().isPresent() || !isShared() || !lease.isRenewedByStore()) {
             return StoreAccess.FAILS;
         }
         Stopwatch since = sinceQuickWrite;
@@ -176,7 +183,10 @@ public final class HighWaterMarkStore implements AutoCloseable {
         return CompletableFuture.supplyAsync(
                 () -> {
                     try {
-                        return files.read().marks();
+                        long beganNanos = lease.nowNanos();
+                        Marks found = files.read().marks();
+                        renewLease(beganNanos, found);
+                        return found;
                     } catch (IOException | RuntimeException e) {
                         return Marks.unread(cause(e));
                     }
@@ -292,13 +302,14 @@ public final class HighWaterMarkStore implements AutoCloseable {
     }
 
     private void refresh() {
-        if (isShared() && sinceReading.elapsed().compareTo(READ_GAP) < 0) {
+        if (isShared() && lease.isRenewedByStore() && sinceReading.elapsed().compareTo(READ_GAP) < 0) {
             return;
         }
         sinceReading.reset().start();
         Mark expected = storedMark();
         boolean announced = sharing.isAnnounced();
         Optional<String> anchor = files.anchor();
+        long beganNanos = lease.nowNanos();
         try {
             MarkFiles.Found found = files.read();
             if ((expected != null && !found.marks().of(name).covers(expected))
@@ -308,9 +319,14 @@ public final class HighWaterMarkStore implements AutoCloseable {
             }
             sharing.see(found.presences(), announced);
             lastRead = found;
+            renewLease(beganNanos, found.marks());
         } catch (IOException | RuntimeException e) {
             LOG.debug("The marks cannot be read: {}", cause(e));
         }
+    }
+
+    private void renewLease(long beganNanos, Marks found) {
+        lease.seeMarks(beganNanos, found, isShared() && found.presences().contains(sharing.own()));
     }
 
     /** A mark outlives its successor's write by some seconds, so that a slow reader still finds what it has listed. */

@@ -60,7 +60,7 @@ final class AdmissionSeeker {
         }
         inheritDoubt(first);
         owed = null;
-        Optional<Admission.Wait> barred = Admission.barred(current.state(), first, marks.recent());
+        Optional<Admission.Wait> barred = barred(current.state(), first, marks.recent());
         if (barred.isPresent()) {
             return barred.get();
         }
@@ -105,8 +105,7 @@ final class AdmissionSeeker {
     void updateMark(Replica current, Floor floor, PeerState own, List<PeerState> states) {
         Epoch epoch = current.epoch();
         marks.seeTerm(epoch, own.term());
-        if (states.stream().filter(peer -> peer.epoch().equals(epoch)).count()
-                == config.others().size()) {
+        if (isEveryPeerIn(epoch, states)) {
             marks.seeTermEverywhere(
                     epoch, states.stream().mapToLong(PeerState::term).reduce(own.term(), Math::min));
         }
@@ -125,6 +124,14 @@ final class AdmissionSeeker {
                 .anyMatch(peer -> peer.storeAccess() == StoreAccess.FAILS && leader.equals(Optional.of(peer.name())))) {
             marks.probe();
         }
+    }
+
+    boolean isEveryPeerIn(Epoch epoch, List<PeerState> states) {
+        return states.stream().filter(peer -> peer.epoch().equals(epoch)).count() == config.others().size();
+    }
+
+    private Optional<Admission.Wait> barred(PeerState own, List<PeerState> others, Marks found) {
+        return Admission.superseded(own, found, recover).or(() -> Admission.barred(own, others, found));
     }
 
     /** Whichever node leads first must record it. */
@@ -158,7 +165,7 @@ final class AdmissionSeeker {
     private Admission.Outcome judge(Replica current, List<PeerState> first, Marks found, boolean early) {
         List<PeerState> second = peers.askAgain(first);
         PeerState own = current.state();
-        Optional<Admission.Wait> barred = Admission.barred(own, second, found);
+        Optional<Admission.Wait> barred = barred(own, second, found);
         if (barred.isPresent()) {
             return barred.get();
         }

@@ -1,5 +1,6 @@
 package shardproof.log.raft.replica;
 
+import java.util.ArrayList;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
@@ -32,6 +33,7 @@ import shardproof.log.raft.ratis.RatisServer;
  */
 final class Replica implements AutoCloseable {
     private final String name;
+    private final List<String> others;
     private final UUID run = UUID.randomUUID();
     private final ReplicaFolder folder;
     private final Epoch epoch;
@@ -59,6 +61,7 @@ final class Replica implements AutoCloseable {
             long minSnapshotGapBytes)
             throws IOException {
         this.name = config.name();
+        this.others = config.others();
         this.folder = folder;
         this.epoch = folder.member().epoch();
         this.marks = marks;
@@ -135,6 +138,13 @@ final class Replica implements AutoCloseable {
     /** The peers' states at the last poll. */
     List<PeerState> peerStates() {
         return peerStates;
+    }
+
+    /** Those that gave no answer at the last poll. */
+    List<String> absentPeers() {
+        List<String> absent = new ArrayList<>(others);
+        peerStates.forEach(peer -> absent.remove(peer.name()));
+        return absent;
     }
 
     void see(List<PeerState> states) {

@@ -234,10 +234,14 @@ final class ReplicaSupervisor {
         if (!current.isOpen() && current.floor().isPresent()) {
             current.admit(current.floor().get());
         }
+        long polledNanos = marks.lease().nowNanos();
         List<PeerState> states = peers.askAll(current.isOpen() || !seeker.mayAsk(isEarly()) ? null : catchUp(current));
         marks.meet(states);
         current.see(states);
         PeerState own = current.state();
+        if (seeker.isEveryPeerIn(own.epoch(), states)) {
+            marks.lease().seeEveryNode(polledNanos);
+        }
         connections.renew(ratis, own, states);
         Duration extra = backOff.next(hasLeader(ratis, own), couldElect(own, states), peers.roundTrip());
         ratis.extendTimeouts(extra);
@@ -250,10 +254,10 @@ final class ReplicaSupervisor {
             folder.adopt(newer.get(), own.hasEntries());
             return Duration.ZERO;
         }
-        if (current.floor().isPresent()
-                && marks.recent().latestEpoch() > own.epoch().number()) {
+        Optional<Admission.Wait> superseded = Admission.superseded(own, marks.recent(), null);
+        if (current.floor().isPresent() && superseded.isPresent()) {
             current.shut();
-            say("The work store shows that the cluster was recovered without this node.");
+            say(superseded.get());
             return REST;
         }
         current.floor().ifPresent(floor -> seeker.updateMark(current, floor, own, states));
@@ -282,7 +286,7 @@ final class ReplicaSupervisor {
                     marks.recent(),
                     () -> ratis.commit(own.term(), List.of()).position());
         }
-        say(obstacleWhileOpen(states));
+        say(obstacleWhileOpen(states, current.absentPeers()));
         boolean inTouch = states.size() + 1 >= config.majority();
         Duration rounds = STUCK_ELECTION.plus(extra.multipliedBy(STUCK_ROUNDS));
         requireEnd(standing, inTouch && ratis.info().isCandidate(), rounds);
@@ -326,9 +330,7 @@ final class ReplicaSupervisor {
         return config.names().stream().filter(config.revoked()::refuses).toList();
     }
 
-    private String obstacleWhileOpen(List<PeerState> states) {
-        List<String> absent = new ArrayList<>(config.others());
-        states.forEach(peer -> absent.remove(peer.name()));
+    private String obstacleWhileOpen(List<PeerState> states, List<String> absent) {
         if (states.size() + 1 < config.majority()) {
             return peers.refusals() + Admission.withoutMajority(absent);
         }

@@ -1,5 +1,6 @@
 package shardproof.log.raft.replica;
 
+import java.util.OptionalLong;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -50,7 +51,7 @@ public final class ReplicatedLog implements AutoCloseable {
     private final ReplicaSupervisor supervisor;
     private final Leadership leadership;
     private final AtomicBoolean closed = new AtomicBoolean();
-    private final AtomicLong ledEpoch = new AtomicLong();
+    private final AtomicLong ledEpoch = new AtomicLong(-1);
     private final CountDownLatch closing = new CountDownLatch(1);
     private final Thread thread =
             Thread.ofPlatform().name("log-supervisor").daemon().unstarted(this::supervise);
@@ -99,12 +100,13 @@ public final class ReplicatedLog implements AutoCloseable {
                 .flatMap(replica -> replica.ratis().leader());
     }
 
-    /** The highest epoch in which this node has known of a leader. A recovery that no majority joins has none. */
-    public long epoch() {
+    /** The highest epoch in which this node has known of a leader since it started. A recovery that no majority joins has none. */
+    public OptionalLong epoch() {
         Replica replica = supervisor.replica();
-        return replica != null && replica.ratis().leader().isPresent()
+        long known = replica != null && replica.ratis().leader().isPresent()
                 ? ledEpoch.accumulateAndGet(replica.epoch().number(), Math::max)
                 : ledEpoch.get();
+        return known < 0 ? OptionalLong.empty() : OptionalLong.of(known);
     }
 
     /** Whether this node follows a leader whose committed entries it has yet to fetch. */

@@ -55,6 +55,7 @@ final class TermLog implements Log, AutoCloseable {
     private final HighWaterMarkStore marks;
     private final Peers peers;
     private final LeadershipCheck check;
+    private final RecoveryCheck recoveries;
     private final BatchingLog writes;
 
     /** Reads that arrive during one confirmation share the next, as appends share a commit. */
@@ -77,6 +78,7 @@ final class TermLog implements Log, AutoCloseable {
         this.marks = marks;
         this.peers = peers;
         this.check = check;
+        recoveries = new RecoveryCheck(replica, term, marks, () -> makeWay(replica.ratis().last(), "this node cannot read the work store"));
         writes = BatchingLog.start(this::commit);
         reads = BatchingLog.start(none -> {
             confirmLeading();
@@ -87,6 +89,9 @@ final class TermLog implements Log, AutoCloseable {
     /** Settles what earlier leaders committed. */
     void open(BooleanSupplier running) {
         RatisServer ratis = replica.ratis();
+        if (!machine.hasRecorded(replica.epoch())) {
+            recoveries.waitOutEarlierEpochs(running);
+        }
         List<byte[]> opening = machine.openingEntries(replica.epoch());
         // Ratis has committed an entry of its own in this term.
         Position begun = opening.isEmpty()
@@ -127,6 +132,11 @@ final class TermLog implements Log, AutoCloseable {
         return batch == null || batch.batchCountBefore() == machine.batchCount()
                 ? CompletableFuture.completedFuture(null)
                 : batch.settled();
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> ruleOutRecovery(Stake stake) {
+        return recoveries.ruleOut(stake);
     }
 
     @Override
@@ -204,7 +214,7 @@ final class TermLog implements Log, AutoCloseable {
             stalled = waited.elapsed().compareTo(STALL) > 0;
             if (waited.elapsed().compareTo(patience) > 0) {
                 patience = waited.elapsed().plus(MAKE_WAY_AGAIN);
-                successor(position).ifPresent(peer -> replica.handOver(peer, NO_MARK + " from this node"));
+                makeWay(position, NO_MARK + " from this node");
             }
             if (!hurried && (lagging || waited.elapsed().compareTo(FOLLOWER_WAIT) > 0)) {
                 hurried = true;
@@ -215,6 +225,10 @@ final class TermLog implements Log, AutoCloseable {
         }
         stalled = false;
         peers.passOn(new Settled(replica.epoch(), position));
+    }
+
+    private void makeWay(Position position, String cause) {
+        successor(position).ifPresent(peer -> replica.handOver(peer, cause));
     }
 
     /** A peer that could settle the entry. A leader that stays can still answer reads, so no other will do. */

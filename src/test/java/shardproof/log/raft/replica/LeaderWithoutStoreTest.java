@@ -142,10 +142,6 @@ class LeaderWithoutStoreTest {
     }
 
     private TestCluster started() throws IOException {
-        var cluster = new TestCluster(root, 3).start();
-        cluster.write("verdict");
-        cluster.agreed();
-        cluster.awaitMarks();
-        return cluster;
+        return TestCluster.withAVerdict(root);
     }
 }

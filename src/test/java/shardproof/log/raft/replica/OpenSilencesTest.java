@@ -1,5 +1,6 @@
 package shardproof.log.raft.replica;
 
+import shardproof.log.Log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
@@ -16,7 +17,7 @@ import shardproof.log.raft.Position;
 import shardproof.log.raft.admission.HighWaterMarkStore;
 import shardproof.log.raft.replica.TestCluster.Node;
 
-/** A sound majority that stays silent, and an old one that does not. journal/marks-that-cannot-mislead.md says why. */
+/** A sound majority that stays silent, and an old cluster that does not. journal/marks-that-cannot-mislead.md says why. */
 @Tag("slow")
 class OpenSilencesTest {
     @TempDir
@@ -68,26 +69,18 @@ class OpenSilencesTest {
 
     @Test
     @Execution(CONCURRENT)
-    @KnownBug("an old majority that cannot read the work store answers reads after a recovery")
-    void anOldMajorityStopsAlthoughItCannotReadTheWorkStore() throws IOException {
+    @KnownBug("if all old nodes run on through a recovery and cannot read the work store, they answer reads")
+    void aWholeOldClusterStopsAlthoughItCannotReadTheWorkStore() throws IOException {
         try (var cluster = started()) {
-            Node recovered = cluster.besides(cluster.write()).getFirst();
-            recovered.stop();
-            cluster.besides(recovered).forEach(cluster::cutFromStore);
-            try (var marks = new HighWaterMarkStore(recovered.config(null))) {
-                marks.raise(new Epoch(1, UUID.randomUUID(), "elsewhere", Position.EMPTY), 1, new Position(1, 1));
-            }
+            cluster.nodes.forEach(cluster::cutFromStore);
+            SupersededNodesTest.recoverElsewhere(cluster);
             TestCluster.sleep(12_000);
-            assertThat(cluster.nodes).noneMatch(Node::isOpen);
+            assertThat(SupersededNodesTest.doubt(cluster, Log.Stake.ANSWER)).isPresent();
         }
     }
 
     private TestCluster started() throws IOException {
-        var cluster = new TestCluster(root, 3).start();
-        cluster.write("verdict");
-        cluster.agreed();
-        cluster.awaitMarks();
-        return cluster;
+        return TestCluster.withAVerdict(root);
     }
 
     /** The silence is expected, but one without its cause is not. */

@@ -80,6 +80,15 @@ public final class TestCluster implements AutoCloseable {
         }
     }
 
+    /** Three running nodes that agree on one entry, and have their marks. */
+    static TestCluster withAVerdict(Path root) throws IOException {
+        var cluster = new TestCluster(root, 3).start();
+        cluster.write("verdict");
+        cluster.agreed();
+        cluster.awaitMarks();
+        return cluster;
+    }
+
     interface StoreHook {
         Object handle(String method, Object[] arguments, Callable<Object> request) throws Exception;
     }
@@ -145,7 +154,7 @@ public final class TestCluster implements AutoCloseable {
             start(new Recovery(reason, Stream.of(lost).map(node -> node.name).collect(Collectors.toSet())));
         }
 
-        private void start(Recovery recover) throws IOException {
+        void start(Recovery recover) throws IOException {
             ReplicaConfig config = config(recover);
             machine = new ListMachine();
             replica = ReplicatedLog.start(config, machine, this, snapshotGapBytes);
