@@ -44,7 +44,7 @@ only while it has seen a majority's names in its own store. The name also carrie
   which answering was right. No rule can tell the two apart. Only a bundle kept elsewhere can.
 - **The last tenth of a second, if all disks go back.** Closing it would make every commit of a healthy cluster wait for the store.
 - **An old majority that reaches neither the store nor a recovered node** (K14). It sees what a sound majority sees in a partition with the store down, and must answer
-  reads there. A lease from the store would silence both. It can record nothing, since that needs a mark, and a recovery now needs `--lost` for each of its nodes.
+  reads there. A lease from the store would silence both. We thought that it could record nothing, which was wrong, and later [built that lease](epoch-lease.md).
 - **A replaced machine with the same credential** is the same node to everyone. Peers reach it only through its host name.
 - **A mount that goes away under a running leader** is noticed within five seconds.
 

@@ -8,12 +8,12 @@ a precaution. This entry names that sound twin for each risk in [the manual](../
 | Case | Why it looks sound |
 |---|---|
 | The export differs from the database, with equal counts. | Without `source.database`, only the files and a count are seen. They are also the faithful export of a database that really holds those values. |
-| A release reads a restored copy or a stopped replica. | A copy that has been promoted to primary answers alike. Which server the application writes to is recorded on neither. The guarded statements run where the rows are deleted, so they can tell. See [the database's release](database-release.md). |
-| Change capture reads a disconnected standby. | A primary that keeps no slot or WAL for a standby has no sign of it, just like one that has no standby. See [change capture](change-capture.md). |
+| A release reads a restored copy. | A copy that has been promoted to primary answers alike. Which server the application writes to is recorded on neither. The guarded statements run where the rows are deleted, so they can tell. See [the database's release](database-release.md). |
 | An assumption about a store is false. | No S3 request shows a hidden file, a hidden lifetime, or a gateway that serves one file under two names. That is why the job must state these. See [what a store can hide](what-a-store-can-hide.md). |
 | An endpoint sometimes answers from an older copy. | Every answer may be the copy's, which is what the real store would say had it never changed. Asking again only improves the odds. See [pinned places](pinned-places.md). |
 | A file changes between the release and the deletion, or the archive loses rows later. | The change comes after the last request, so every answer was that of a sound case. The next audit finds a loss in the archive. |
 | An old bundle is audited. | It has the bytes that it had while it was the latest, and its audit by design asks no ledger. |
+| Old control nodes run on through a recovery that uses another work store. | They share nothing with the recovered cluster, so nothing that they can read has changed. See [the lease](epoch-lease.md). |
 | A ledger is rolled back with its witness or work store. | Everything that the lost commands wrote is gone, so it is the ledger on which they never ran. The same holds for commands that ran where the witness was out of reach. See [old disks](old-disks.md). |
 | A list of keys is older than a loss elsewhere. | The list was right when `verify` made it, and a saved list cannot be called back. |
 | A moved or rewritten archive is taken for another table. | Once its paths and bytes differ, only names link it to the earlier archive. An unrelated table can have the same column names and status files. See [the gate](the-gate.md). |
@@ -31,5 +31,5 @@ That one is a choice too: an erasure could reach no other month, at the price of
 |---|---|
 | The store hides an archive file from every listing. | Only a request for its exact name would show it, and nothing gives that name. |
 | A file's bytes change under the same version. | Its listing equals that of an unchanged file. Only reading it again shows the change, which is what an audit does. See [skipping files](skipping-files.md). |
-| An old majority runs on through a recovery. | While it reaches neither the work store nor a recovered node, it and a client that has never met the new epoch see what a sound majority sees during an outage. It cannot write a mark, so it permits no deletion. See [epochs](positive-news.md#epochs). |
+| All old control nodes run on through a recovery. | While they reach neither the work store nor a recovered node, they see what a sound cluster sees during an outage of its store. Silencing both is possible, so this one is a choice. See [the lease](epoch-lease.md). |
 | A control node's disk predates a revocation. | If the work store has lost its notice too, and no sound node answers, all that the node can reach is as it was before the revocation. See [the notices](what-a-store-can-hide.md#notices-of-revocations). |
