@@ -1,5 +1,6 @@
 package shardproof.cluster;
 
+import shardproof.control.Stakes;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -72,7 +73,7 @@ final class LeaderService implements Service, AutoCloseable {
             failOnStall(reply);
         }
         if (!reply.isDone()) {
-            Log.Stake stake = stakeOf(request);
+            Log.Stake stake = Stakes.of(request);
             var _ = requireNoRecovery(stake)
                     .thenCompose(_ -> control.handle(caller, request))
                     .thenCompose(value -> log.settled()
@@ -84,14 +85,6 @@ final class LeaderService implements Service, AutoCloseable {
                     });
         }
         return reply;
-    }
-
-    private static Log.Stake stakeOf(Request<?> request) {
-        return switch (request) {
-            case Request.Named<?> named -> stakeOf(named.request());
-            case Request.Check _, Request.Erase _, Request.Ending _ -> Log.Stake.DELETION;
-            default -> Log.Stake.ANSWER;
-        };
     }
 
     private CompletableFuture<Void> requireNoRecovery(Log.Stake stake) {

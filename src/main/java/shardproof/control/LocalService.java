@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import shardproof.log.Log;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,6 +36,7 @@ public final class LocalService implements Api, AutoCloseable {
     private final Path ledgerFolder;
     private final Ledger ledger = new Ledger();
     private final LocalLog log;
+    private final RollbackWitness witness;
     private final Store store;
     private final ControlService control;
     private final Worker worker;
@@ -45,7 +47,7 @@ public final class LocalService implements Api, AutoCloseable {
         ledgerFolder = folder.resolve(LEDGER);
         log = LocalLog.open(ledgerFolder, ledger);
         try {
-            var witness = new RollbackWitness(ledgerFolder);
+            witness = new RollbackWitness(ledgerFolder);
             boolean diverged = FolderMark.showsCopy(ledgerFolder) || witness.showsRollback(owner(ledger));
             if (diverged) {
                 LoggerFactory.getLogger(LocalService.class).warn("Voiding every verdict, since {}", COPIED);
@@ -110,6 +112,11 @@ public final class LocalService implements Api, AutoCloseable {
 
     @Override
     public <R> R call(Request<R> request) {
+        if (Stakes.of(request) == Log.Stake.DELETION) {
+            witness.gap().ifPresent(cause -> {
+                throw new UnavailableException("a rollback of the state could go unnoticed, since " + cause + ".");
+            });
+        }
         try {
             return control.handle(caller, ClientPlaces.addTo(request, this, store))
                     .join();

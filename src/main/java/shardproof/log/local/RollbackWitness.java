@@ -21,7 +21,7 @@ import shardproof.log.FolderLock;
 /**
  * Remembers outside a state folder how far its log has come. A snapshot of the folder's file system keeps the {@link
  * FolderMark} valid, so only a file elsewhere can show that it was rolled back. A witness that is missing or behind shows
- * nothing, and one that cannot be written stops no command.
+ * nothing, so no deletion is permitted while there is a {@link #gap}.
  *
  * <p>The length is kept under the name of the log's <i>branch</i>, a random id that moves with the folder. A copy or a
  * rollback begins a new branch, so that its growth says nothing against the folder that it came from. The branch that was
@@ -130,6 +130,11 @@ public final class RollbackWitness {
         } catch (IOException e) {
             LOG.debug("The witness of {} was not written", folder, e);
         }
+    }
+
+    /** Why a rollback of this command could go unnoticed, if it could, and the cure. Comes after {@link #begin}. */
+    public synchronized Optional<String> gap() {
+        return witnesses.gap();
     }
 
     private boolean wasLeftAtItsEnd(String forebear) {

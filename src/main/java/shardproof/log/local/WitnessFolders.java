@@ -1,5 +1,7 @@
 package shardproof.log.local;
 
+import org.jspecify.annotations.Nullable;
+import java.util.UUID;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,26 +26,64 @@ final class WitnessFolders {
     /** Each one costs every commit a write. */
     private static final int MAX_FOLDERS = 8;
 
-    record Listed(List<String> folders) {}
+    /** A file with a random name, which tells a folder from another at the same path, such as a new container's. */
+    record Seal(String folder, String id) {}
+
+    /** Releases up to 0.7.0 wrote no seals. */
+    record Listed(List<String> folders, @Nullable List<Seal> seals) {}
 
     private final Path listFile;
     private final Path own;
     private final List<String> listed;
+    private List<Seal> seals;
 
     WitnessFolders(Path state, Path own) {
         this.own = own;
         listFile = state.resolve(LIST);
-        listed = read(listFile, Listed.class).map(Listed::folders).orElse(List.of());
+        Optional<Listed> list = read(listFile, Listed.class);
+        listed = list.map(Listed::folders).orElse(List.of());
+        seals = list.map(Listed::seals).orElse(List.of());
     }
 
     /** Adds this account's folder to the state's list. The caller holds the state's lock. */
     void enlist() throws IOException {
-        if (own.isAbsolute() && !listed.contains(own.toString())) {
-            List<String> newestFirst = Stream.concat(Stream.of(own.toString()), listed.stream())
-                    .limit(MAX_FOLDERS)
-                    .toList();
-            PrivateFiles.replace(listFile, Checksummed.encode(new Listed(newestFirst)));
+        if (seals.stream().anyMatch(seal -> holds(own, seal))) {
+            return;
         }
+        var seal = new Seal(own.toString(), UUID.randomUUID().toString());
+        if (takes(own, seal)) {
+            seals = newestFirst(seal, seals);
+            PrivateFiles.replace(listFile, Checksummed.encode(new Listed(newestFirst(seal.folder(), listed), seals)));
+        }
+    }
+
+    /** Why a later command's witness would not learn of what this one commits, and the cure. Comes after {@link #enlist}. */
+    Optional<String> gap() {
+        if (seals.stream().noneMatch(seal -> reaches(own, seal))) {
+            return Optional.of("its witness cannot be written to " + own + ". Set XDG_STATE_HOME to a folder that lasts");
+        }
+        return seals.stream()
+                .filter(seal -> !holds(own, seal) && !reaches(Path.of(seal.folder()), seal))
+                .findFirst()
+                .map(seal -> "the witness that an earlier command kept in " + seal.folder() + " is out of reach. Give"
+                        + " all commands the same XDG_STATE_HOME, on a volume that lasts. If no command will use that"
+                        + " witness again, delete " + listFile + ", and restore the latest bundles if the state may be old");
+    }
+
+    private boolean reaches(Path folder, Seal seal) {
+        return holds(folder, seal) && takes(folder, seal);
+    }
+
+    private static boolean holds(Path folder, Seal seal) {
+        return Files.exists(file(folder, seal.id()));
+    }
+
+    private boolean takes(Path folder, Seal seal) {
+        return folder.isAbsolute() && write(folder, seal.id(), Checksummed.encode(seal));
+    }
+
+    private static <T> List<T> newestFirst(T newest, List<T> earlier) {
+        return Stream.concat(Stream.of(newest), earlier.stream()).distinct().limit(MAX_FOLDERS).toList();
     }
 
     <T> Optional<T> readOwn(String subject, Class<T> type) {

@@ -1,5 +1,10 @@
 package shardproof.log.local;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import shardproof.control.LocalService;
+import shardproof.api.UnavailableException;
+import shardproof.api.Request;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -135,27 +140,64 @@ class SharedWitnessTest {
     }
 
     @Test
-    @KnownBug("the witness misses a rollback whose lost commands were all run where its folder is out of reach")
-    void theLossOfAReleaseFromAnotherContainerIsNoticed() throws IOException {
+    void anotherContainerMayReleaseOnlyWhereItsLossWouldBeNoticed() throws IOException {
         Path state = root.resolve("state");
         command(state, "ana", "verdict");
-        byte[] head = Files.readAllBytes(state.resolve("head"));
-        byte[] list = Files.readAllBytes(state.resolve("witnesses"));
         Path unmounted = Files.move(root.resolve("home-of-ana"), root.resolve("unmounted"));
-        command(state, "ben", "release");
-        Files.move(unmounted, root.resolve("home-of-ana"));
+        assertThat(command(state, "ben", "verdict").gap()).get().asString().contains("home-of-ana is out of reach");
 
-        Files.write(state.resolve("head"), head);
-        Files.write(state.resolve("witnesses"), list);
-
-        assertThat(witness(state, "ana").showsRollback(OWNER)).isTrue();
+        Path mountedElsewhere = Files.move(unmounted, root.resolve("home-of-cem"));
+        assertThat(command(state, "cem", "verdict").gap()).isEmpty();
+        Files.move(mountedElsewhere, root.resolve("home-of-ana"));
+        assertThat(command(state, "ben", "release").gap()).isEmpty();
     }
 
-    private void command(Path state, String account, String entry) throws IOException {
+    @Test
+    void aNewFolderAtTheSamePathIsAnotherWitness() throws IOException {
+        Path state = root.resolve("state");
+        assertThat(command(state, "ana", "verdict").gap()).isEmpty();
+        FileTrees.deleteIfExists(root.resolve("home-of-ana"));
+
+        assertThat(command(state, "ana", "verdict").gap()).isPresent();
+        assertThat(command(state, "ana", "verdict").gap()).isPresent();
+    }
+
+    @Test
+    void aWitnessThatCannotBeWrittenIsAGapUntilAnotherFolderIsGiven() throws IOException {
+        Path state = root.resolve("state");
+        Files.createFile(root.resolve("home-of-ana"));
+
+        assertThat(command(state, "ana", "verdict").gap()).get().asString().contains("Set XDG_STATE_HOME");
+        assertThat(command(state, "ben", "verdict").gap()).isEmpty();
+    }
+
+    @Test
+    void theGateRefusesUntilALostWitnessIsGivenUp() throws IOException {
+        Path state = root.resolve("state");
+        var check = new Request.Check(null, List.of(), false);
+        LocalService.open(state).close();
+        witness(state.resolve("ledger"), "ana").begin(false);
+        FileTrees.deleteIfExists(root.resolve("home-of-ana"));
+        Path list = state.resolve("ledger/witnesses");
+
+        try (var service = LocalService.open(state)) {
+            assertThat(service.call(new Request.Overview()).jobs()).isEmpty();
+            assertThatThrownBy(() -> service.call(check))
+                    .isInstanceOf(UnavailableException.class)
+                    .hasMessageContaining("delete " + list);
+        }
+        Files.delete(list);
+        try (var service = LocalService.open(state)) {
+            assertThat(service.call(check).outcomes()).isEmpty();
+        }
+    }
+
+    private RollbackWitness command(Path state, String account, String entry) throws IOException {
         append(state, entry);
         RollbackWitness witness = witness(state, account);
         witness.begin(false);
         witness.renew(OWNER);
+        return witness;
     }
 
     private Path copy(Path state) throws IOException {
