@@ -1,5 +1,6 @@
 package shardproof.cluster;
 
+import shardproof.common.KnownBug;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
@@ -136,6 +137,37 @@ class BlankNodeTest {
                     .isEqualTo(HTTP_UNAUTHORIZED);
             assertThat(ask(again.getFirst(), Routes.NODE, credentials().of(again.get(1))))
                     .isEqualTo(HTTP_OK);
+        }
+    }
+
+    @Test
+    void aWipedWorkStoreDoesNotTellAnOldFolderThatNobodyIsRevoked() throws IOException, InterruptedException {
+        revokeAndRestoreAnOldList();
+        Files.write(root.resolve("a/node.revoked"), oldRecord);
+        FileTrees.deleteIfExists(root.resolve("work"));
+        List<Member> again = onFreePorts();
+        Member old = again.getFirst();
+        Credential revoked = credentials().of(again.getLast());
+
+        try (var _ = start(old, again, root.resolve("a"))) {
+            assertThat(ask(old, Routes.NODE, revoked)).isEqualTo(HTTP_UNAVAILABLE);
+
+            vouch(challengeOf(old)).expect(0);
+            assertThat(ask(old, Routes.NODE, revoked)).isEqualTo(HTTP_UNAUTHORIZED);
+            assertThat(ask(old, Routes.NODE, credentials().of(again.get(1)))).isEqualTo(HTTP_OK);
+        }
+    }
+
+    @Test
+    @KnownBug("a control node whose disk and work store both predate a revocation accepts the revoked node")
+    void norDoesAWorkStoreThatWentBackToo() throws IOException, InterruptedException {
+        revokeAndRestoreAnOldList();
+        Files.delete(notice("c"));
+        Files.write(root.resolve("a/node.revoked"), oldRecord);
+        List<Member> again = onFreePorts();
+
+        try (var _ = start(again.getFirst(), again, root.resolve("a"))) {
+            assertThat(ask(again.getFirst(), Routes.NODE, credentials().of(again.getLast()))).isNotEqualTo(HTTP_OK);
         }
     }
 
