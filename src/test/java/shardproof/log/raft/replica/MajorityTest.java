@@ -1,5 +1,6 @@
 package shardproof.log.raft.replica;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -175,13 +176,16 @@ class MajorityTest {
     void readsGoOnWhileANodeIsDownAndTheWorkStoreTakesNoWrites(int size) throws IOException {
         try (var cluster = started(size)) {
             Node leader = cluster.write();
+            // The set-up repeats its write if an election leaves the outcome unknown.
+            List<String> shown = new ArrayList<>(leader.machine.entries());
+            assertThat(shown).containsOnly("verdict");
             cluster.besides(leader).getFirst().stop();
             cluster.nodes.forEach(node -> cluster.holdWrites(node, true));
             Log log = leader.log;
             CompletableFuture<byte[]> appended = log.append(ListMachine.entry("void"));
             cluster.await("the stall", () -> {
                 log.confirm().join();
-                assertThat(leader.machine.entries()).containsExactly("verdict");
+                assertThat(leader.machine.entries()).isEqualTo(shown);
                 assertThat(log.settled()).isCompleted();
                 return log.stall().isPresent();
             });
@@ -192,7 +196,8 @@ class MajorityTest {
             cluster.holdWrites(leader, false);
             appended.join();
             assertThat(log.stall()).isEmpty();
-            assertThat(leader.machine.entries()).containsExactly("verdict", "void");
+            shown.add("void");
+ assertThat(leader.machine.entries()).isEqualTo(shown);
         }
     }
 
