@@ -1,6 +1,5 @@
 package shardproof.cluster;
 
-import shardproof.control.Stakes;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +14,7 @@ import shardproof.api.Service;
 import shardproof.api.UnavailableException;
 import shardproof.cluster.access.RevocationList;
 import shardproof.control.ControlService;
+import shardproof.control.Stakes;
 import shardproof.ledger.Command;
 import shardproof.ledger.Ledger;
 import shardproof.log.Log;

@@ -1,14 +1,13 @@
 package shardproof.common;
 
-import com.google.common.annotations.VisibleForTesting;
-import java.io.IOError;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import java.io.IOError;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Supplier;
@@ -44,7 +43,8 @@ public final class Spilled {
     public static final class Area {
         /** Not a channel, which one interrupted thread would close for all. */
         @VisibleForTesting
-        @Nullable RandomAccessFile filling;
+        @Nullable
+        RandomAccessFile filling;
 
         public Spilled put(byte[] bytes) {
             if (bytes.length > MOST_HEAP_BYTES) {
@@ -89,7 +89,8 @@ public final class Spilled {
             }
             return bytes;
         } catch (IOException e) {
-            // This process has lost a part of its ledger. The caller may swallow even an Error, so a node's handler, which
+            // This process has lost a part of its ledger. The caller may swallow even an Error, so a node's handler,
+            // which
             // ends the process, is told directly.
             var lost = new IOError(new IOException("a temporary file of the ledger cannot be read; start again", e));
             Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), lost);

@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import shardproof.log.Log;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +16,7 @@ import shardproof.common.PrivateFiles;
 import shardproof.control.runtime.Futures;
 import shardproof.ledger.Deployment;
 import shardproof.ledger.Ledger;
+import shardproof.log.Log;
 import shardproof.log.NotLeaderException;
 import shardproof.log.local.FolderMark;
 import shardproof.log.local.LocalLog;

@@ -1,6 +1,5 @@
 package shardproof.cluster;
 
-import shardproof.common.KnownBug;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
@@ -29,6 +28,7 @@ import shardproof.cluster.access.Credential;
 import shardproof.cluster.access.RecordedRevocations;
 import shardproof.cluster.http.Routes;
 import shardproof.common.FileTrees;
+import shardproof.common.KnownBug;
 import shardproof.common.Ports;
 
 /** A control node that has lost its folder, among three in this process. The time limit only turns a hang into a failure. */
@@ -167,7 +167,8 @@ class BlankNodeTest {
         List<Member> again = onFreePorts();
 
         try (var _ = start(again.getFirst(), again, root.resolve("a"))) {
-            assertThat(ask(again.getFirst(), Routes.NODE, credentials().of(again.getLast()))).isNotEqualTo(HTTP_OK);
+            assertThat(ask(again.getFirst(), Routes.NODE, credentials().of(again.getLast())))
+                    .isNotEqualTo(HTTP_OK);
         }
     }
 

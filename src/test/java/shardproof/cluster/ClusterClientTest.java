@@ -103,7 +103,8 @@ class ClusterClientTest {
             assertThat(answer.statusCode()).isEqualTo(HttpURLConnection.HTTP_OK);
             assertThat(answer.headers().allValues("Shardproof-Epoch")).containsExactly("1");
         }
-        assertThat(controls.send(2, "/v1/node", token, null).headers().allValues("Shardproof-Epoch")).isEmpty();
+        assertThat(controls.send(2, "/v1/node", token, null).headers().allValues("Shardproof-Epoch"))
+                .isEmpty();
     }
 
     /** The client learns of no other node that it can reach, as behind a forwarded port. */

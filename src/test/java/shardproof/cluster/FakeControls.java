@@ -1,7 +1,5 @@
 package shardproof.cluster;
 
-import java.util.function.LongConsumer;
-import java.util.OptionalLong;
 import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,9 +12,11 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Api;
 import shardproof.api.Caller;
@@ -180,9 +180,10 @@ final class FakeControls implements Closeable {
         @Override
         public Api leader(Token caller, LongConsumer answeredIn) {
             return ClusterClient.toLeader(
-                    String.join(",", urls()),
-                    new ControlTransport(credential, caller),
-                    EpochFence.atLeast(() -> epoch().orElse(0))).reporting(answeredIn);
+                            String.join(",", urls()),
+                            new ControlTransport(credential, caller),
+                            EpochFence.atLeast(() -> epoch().orElse(0)))
+                    .reporting(answeredIn);
         }
 
         @Override

@@ -1,7 +1,5 @@
 package shardproof.cluster;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,7 +55,8 @@ class LeaderServiceTest {
     void aRecoveryIsRuledOutBeforeARequestAndAgainBeforeItsReply(@TempDir Path folder) throws Exception {
         serve(folder, service -> {
             var check = new Request.Check(null, List.of(), false);
-            var withdrawal = new Request.Named<>("once", new Request.Withdraw("job", List.of(0), List.of(), "a trial", false));
+            var withdrawal =
+                    new Request.Named<>("once", new Request.Withdraw("job", List.of(0), List.of(), "a trial", false));
             service.handle("operator", check).join();
 
             for (Request<?> request : List.of(check, withdrawal)) {

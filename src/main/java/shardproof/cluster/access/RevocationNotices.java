@@ -1,7 +1,5 @@
 package shardproof.cluster.access;
 
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
@@ -11,8 +9,9 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,8 +36,10 @@ public final class RevocationNotices implements Closeable {
     private final Store store;
     private final String folder;
     private final RevocationList list;
-    private final ScheduledExecutorService thread = new ScheduledThreadPoolExecutor(1,
-            Thread.ofPlatform().name("revocation-notices").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+    private final ScheduledExecutorService thread = new ScheduledThreadPoolExecutor(
+            1,
+            Thread.ofPlatform().name("revocation-notices").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
     private final CountDownLatch tried = new CountDownLatch(1);
     private final long startedAtNanos = System.nanoTime();
     private volatile Set<String> recorded = Set.of();

@@ -1,8 +1,5 @@
 package shardproof.cluster.http;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.LongConsumer;
-import java.util.OptionalLong;
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
@@ -24,6 +21,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -31,6 +29,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongConsumer;
 import org.eclipse.jetty.http.HttpFields;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -231,10 +231,12 @@ final class ApiHandler {
                 var waiting = new Caller(caller.name(), exchange::hasEnded);
                 reply = here ? ask(waiting, request) : passOn(waiting, backend.leader(caller, relayed), request);
             } else {
-                reply = here ? ask(caller, request) : backend.leader(caller, relayed).call(request);
+                reply = here
+                        ? ask(caller, request)
+                        : backend.leader(caller, relayed).call(request);
             }
         } finally {
-            stateEpoch(exchange, epoch.get());
+            stateEpoch(exchange, Objects.requireNonNull(epoch.get()));
         }
         return bulkhead.compute(caller.role(), () -> Content.json(reply));
     }

@@ -1,8 +1,8 @@
 package shardproof.cluster.http;
 
-import java.util.function.LongConsumer;
-import java.util.OptionalLong;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Api;
 import shardproof.api.Service;

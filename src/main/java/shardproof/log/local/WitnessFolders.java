@@ -1,14 +1,14 @@
 package shardproof.log.local;
 
-import org.jspecify.annotations.Nullable;
-import java.util.UUID;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import shardproof.common.Json;
@@ -60,14 +60,16 @@ final class WitnessFolders {
     /** Why a later command's witness would not learn of what this one commits, and the cure. Comes after {@link #enlist}. */
     Optional<String> gap() {
         if (seals.stream().noneMatch(seal -> reaches(own, seal))) {
-            return Optional.of("its witness cannot be written to " + own + ". Set XDG_STATE_HOME to a folder that lasts");
+            return Optional.of(
+                    "its witness cannot be written to " + own + ". Set XDG_STATE_HOME to a folder that lasts");
         }
         return seals.stream()
                 .filter(seal -> !holds(own, seal) && !reaches(Path.of(seal.folder()), seal))
                 .findFirst()
                 .map(seal -> "the witness that an earlier command kept in " + seal.folder() + " is out of reach. Give"
                         + " all commands the same XDG_STATE_HOME, on a volume that lasts. If no command will use that"
-                        + " witness again, delete " + listFile + ", and restore the latest bundles if the state may be old");
+                        + " witness again, delete " + listFile
+                        + ", and restore the latest bundles if the state may be old");
     }
 
     private boolean reaches(Path folder, Seal seal) {
@@ -83,7 +85,10 @@ final class WitnessFolders {
     }
 
     private static <T> List<T> newestFirst(T newest, List<T> earlier) {
-        return Stream.concat(Stream.of(newest), earlier.stream()).distinct().limit(MAX_FOLDERS).toList();
+        return Stream.concat(Stream.of(newest), earlier.stream())
+                .distinct()
+                .limit(MAX_FOLDERS)
+                .toList();
     }
 
     <T> Optional<T> readOwn(String subject, Class<T> type) {

@@ -1,9 +1,9 @@
 package shardproof.log.raft;
 
-import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableSortedSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -21,7 +21,9 @@ public record Recovery(String reason, Set<String> lost) {
     }
 
     public List<String> lostNodes() {
-        return lost.stream().filter(name -> !name.matches(EPOCH + "[1-9][0-9]*")).toList();
+        return lost.stream()
+                .filter(name -> !name.matches(EPOCH + "[1-9][0-9]*"))
+                .toList();
     }
 
     public boolean givesUpEpoch(long number) {

@@ -1,21 +1,20 @@
 package shardproof.log.local;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import shardproof.control.LocalService;
-import shardproof.api.UnavailableException;
-import shardproof.api.Request;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.Request;
+import shardproof.api.UnavailableException;
 import shardproof.common.FileTrees;
-import shardproof.common.KnownBug;
+import shardproof.control.LocalService;
 import shardproof.log.ListMachine;
 
 /** A state folder that several accounts use, or that moves between versions. */

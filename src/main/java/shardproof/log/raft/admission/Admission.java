@@ -1,6 +1,5 @@
 package shardproof.log.raft.admission;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.Comparator;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import shardproof.log.raft.Epoch;
 import shardproof.log.raft.Position;
 import shardproof.log.raft.Recovery;
@@ -65,7 +65,9 @@ public final class Admission {
         return Optional.of(new Wait(
                 "The work store shows that the cluster was recovered without this node, and has gone on in epoch "
                         + latest + ". "
-                        + (recovery == null ? "" : "This node refuses a further recovery, which would drop that epoch's releases. ")
+                        + (recovery == null
+                                ? ""
+                                : "This node refuses a further recovery, which would drop that epoch's releases. ")
                         + "Stop this node, or start it with the recovered cluster's --controls, so that it joins. If that"
                         + " cluster has lost all its disks too, see \"After a recovery\" in docs/replication.md.",
                 false));

@@ -1,8 +1,8 @@
 package shardproof.log.raft.admission;
 
-import com.google.common.base.Ticker;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;

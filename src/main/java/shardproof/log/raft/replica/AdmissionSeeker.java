@@ -127,7 +127,8 @@ final class AdmissionSeeker {
     }
 
     boolean isEveryPeerIn(Epoch epoch, List<PeerState> states) {
-        return states.stream().filter(peer -> peer.epoch().equals(epoch)).count() == config.others().size();
+        return states.stream().filter(peer -> peer.epoch().equals(epoch)).count()
+                == config.others().size();
     }
 
     private Optional<Admission.Wait> barred(PeerState own, List<PeerState> others, Marks found) {

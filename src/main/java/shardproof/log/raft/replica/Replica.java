@@ -1,11 +1,11 @@
 package shardproof.log.raft.replica;
 
-import java.util.ArrayList;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

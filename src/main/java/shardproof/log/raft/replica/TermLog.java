@@ -78,7 +78,8 @@ final class TermLog implements Log, AutoCloseable {
         this.marks = marks;
         this.peers = peers;
         this.check = check;
-        recoveries = new RecoveryCheck(replica, term, marks, () -> makeWay(replica.ratis().last(), "this node cannot read the work store"));
+        recoveries = new RecoveryCheck(
+                replica, term, marks, () -> makeWay(replica.ratis().last(), "this node cannot read the work store"));
         writes = BatchingLog.start(this::commit);
         reads = BatchingLog.start(none -> {
             confirmLeading();

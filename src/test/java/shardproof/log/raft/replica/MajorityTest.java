@@ -1,6 +1,5 @@
 package shardproof.log.raft.replica;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -8,6 +7,7 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
@@ -197,7 +197,7 @@ class MajorityTest {
             appended.join();
             assertThat(log.stall()).isEmpty();
             shown.add("void");
- assertThat(leader.machine.entries()).isEqualTo(shown);
+            assertThat(leader.machine.entries()).isEqualTo(shown);
         }
     }
 

@@ -1,20 +1,16 @@
 package shardproof.log.raft.replica;
 
-import shardproof.log.Log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.UUID;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import shardproof.common.KnownBug;
-import shardproof.log.raft.Epoch;
-import shardproof.log.raft.Position;
-import shardproof.log.raft.admission.HighWaterMarkStore;
+import shardproof.log.Log;
 import shardproof.log.raft.replica.TestCluster.Node;
 
 /** A sound majority that stays silent, and an old cluster that does not. journal/marks-that-cannot-mislead.md says why. */

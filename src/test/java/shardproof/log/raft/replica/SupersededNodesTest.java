@@ -93,7 +93,8 @@ class SupersededNodesTest {
             var waited = Stopwatch.createStarted();
             first.start(new Recovery("again", Set.of("control-0", "control-1", "control-2", "epoch:1")));
             cluster.await("the new epoch's mark", () -> {
-                boolean marked = cluster.nodes.stream().anyMatch(node -> !cluster.marks(node, 2).isEmpty());
+                boolean marked = cluster.nodes.stream()
+                        .anyMatch(node -> !cluster.marks(node, 2).isEmpty());
                 if (!marked) {
                     waited.reset().start();
                 }
@@ -114,10 +115,15 @@ class SupersededNodesTest {
     /** What the first leader says that stays in office until it has an outcome. */
     static Optional<String> doubt(TestCluster cluster, Log.Stake stake) {
         var outcome = new AtomicReference<Optional<String>>();
-        cluster.await("a leader's word", () -> cluster.anyLeader()
-                .map(node -> node.log)
-                .map(log -> log.ruleOutRecovery(stake).thenAccept(outcome::set).handle((_, failure) -> failure == null).join())
-                .orElse(false));
+        cluster.await(
+                "a leader's word",
+                () -> cluster.anyLeader()
+                        .map(node -> node.log)
+                        .map(log -> log.ruleOutRecovery(stake)
+                                .thenAccept(outcome::set)
+                                .handle((_, failure) -> failure == null)
+                                .join())
+                        .orElse(false));
         return outcome.get();
     }
 
