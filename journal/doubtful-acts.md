@@ -30,5 +30,5 @@ One way out serves all: accepting the whole shard drops its earlier remainders, 
 ## What it misses
 
 The gate reads no shelved acts, so it misses a doubtful one that 0.7.0 had already shelved. The audit reads them, and the acceptance that it asks for then stops the gate.
-A repeat with another reason or number of rows is not taken for a twin, since it looks like a second request.
+A withdrawn repeat with fewer rows only gives a warning. One with another reason is not taken for a twin, since it looks like a second request.
 A bundle cannot show an acceptance in a vacated folder, since it lacks the other job's release. That job still owes the rows.

@@ -33,7 +33,7 @@ A mere flag lost: after a migration and then a manual move with a loss, the loss
 
 ## A lost selector
 
-An erasure of rows that nobody owes can only be closed by its selector, so without one it waits for a repeat. The repeat has to be recognised.
+An erasure of rows that nobody owes can only be closed by its selector, so without one it waits for a repeat. So does one that a later act could not apply, since that act's remainder still has its rows. The repeat has to be recognised.
 
 | Option | Why it lost or won |
 |---|---|

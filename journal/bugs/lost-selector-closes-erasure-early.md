@@ -8,6 +8,6 @@
 
 **Fix.** An erasure records whether it selected such rows, and then waits to be announced again. See [the design](../jobs-of-an-erasure.md).
 
-**Cost.** The ledger keeps one byte of the selection's hash while such an erasure is open.
+**Cost.** The ledger keeps one byte of the selection's hash while an erasure is open.
 
 **Test.** `RepeatedActTest.withoutItsSelectorAnErasureOfRowsThatNobodyOwesWaitsForItsRepeat`.

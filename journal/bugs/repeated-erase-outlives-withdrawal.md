@@ -8,6 +8,7 @@
 
 **Fix.** A selection that one of the job's open erasures has, in any order of lines, gets that erasure. The test runs under the fence, so twins that
 race meet it too.
+A repeat with more or fewer jobs is refused. At first one with more was a twin, and one with fewer got the wider erasure, as a tester showed.
 
 **Cost.** Two requests with different reasons for the same rows share one act while it is open.
 

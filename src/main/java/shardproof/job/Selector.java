@@ -77,7 +77,7 @@ public record Selector(
 
     /**
      * Whether it is known what the selection means in a job's files. It is not if the job reads a column as another type, or does
-     * not compare one that needs a unit or a text for NULL, unless the operator vouches for that job by naming it.
+     * not compare one that needs a unit or a text for NULL or may be absent, unless the operator vouches for that job by naming it.
      */
     public boolean appliesTo(Job job) {
         return named.isEmpty()
@@ -86,7 +86,15 @@ public record Selector(
                         .allMatch(own -> counterpart(column(own), job).isPresent()
                                 || (!settings.units().containsKey(own)
                                         && !settings.nulls().containsKey(own)
-                                        && storedAs(own, job).findAny().isEmpty()));
+                                        && storedAs(own, job).findAny().isEmpty()
+                                        && !mayBeRenamed(own, job)));
+    }
+
+    /** Files that hold the column under another name would give its default or NULL in every row. */
+    private boolean mayBeRenamed(String own, Job job) {
+        return (optional.contains(own) || column(own).defaultValue() != null)
+                && Collections.disjoint(
+                        settings.namesInFiles(own), job.archiveSettings().uncompared());
     }
 
     public Column column(String name) {

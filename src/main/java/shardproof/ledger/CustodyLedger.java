@@ -277,9 +277,11 @@ final class CustodyLedger {
                 .forEach(erasure -> jobs.unswept.remove(erasure.selector().folder()));
         jobs.lasting().forEach(job -> job.custody.subtract(command));
         left = left.after(Proofs.ofHeirs(command.remainders()));
-        if (!command.again().isEmpty()) {
-            changeAll(custody -> custody.replacingErasures(
-                    each -> command.again().contains(each.id()) ? each.announcedAgain() : each));
+        if (!command.again().isEmpty() || !command.overtaken().isEmpty()) {
+            changeAll(custody ->
+                    custody.replacingErasures(each -> command.again().contains(each.id())
+                            ? each.announcedAgain()
+                            : command.overtaken().contains(each.id()) ? each.overtaken() : each));
         }
         spreadErasures();
         return Outcome.APPLIED;

@@ -29,6 +29,7 @@ public sealed interface ErasureCommand extends CustodyCommand {
      * @param jobs the names of those that keep the act and the erasure, besides any that gets a remainder
      * @param outdated the ids of the records that an acceptance outdates
      * @param again the ids of the open erasures that this one announces again, since their selectors are lost
+     * @param overtaken the ids of those whose selectors were lost when these remainders were made
      */
     @JsonTypeName("Subtract")
     record Subtract(
@@ -39,11 +40,13 @@ public sealed interface ErasureCommand extends CustodyCommand {
             List<Heir> remainders,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> outdated,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> again,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> overtaken,
             Stamp stamp)
             implements ErasureCommand {
         public Subtract {
             outdated = requireNonNullElse(outdated, Set.of());
             again = requireNonNullElse(again, Set.of());
+            overtaken = requireNonNullElse(overtaken, Set.of());
         }
     }
 

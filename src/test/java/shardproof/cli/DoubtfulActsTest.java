@@ -16,7 +16,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * A state in which the launcher of 0.7.0 has freed too much in each known way, with its archives, which have moved since. Each job has
- * three rows, of which an erasure was meant to take the first at most. Only the job {@code late} has carried that out.
+ * three rows, of which an erasure was meant to take some. Only the job {@code late} has carried that out.
  */
 class DoubtfulActsTest {
     @TempDir
@@ -61,6 +61,11 @@ class DoubtfulActsTest {
         assertThat(run("audit", "invoices", "--shards=0").expect(0).out()).contains("other folders");
         accept("invoices");
         assertThat(run("audit", "invoices", "--shards=0").expect(0).out()).doesNotContain("0.7.0");
+    }
+
+    @Test
+    void soIsOneThatWasRepeatedHalfwayAndThenWithdrawn() {
+        assertThat(run("audit", "halfway", "--shards=0").expect(0).out()).contains("may have been its repeat");
     }
 
     @Test

@@ -257,6 +257,56 @@ class ErasureJobsTest extends OnErasures {
         assertThat(new Auditor(site).findings()).isEqualTo(FAILED);
     }
 
+    @ParameterizedTest
+    @CsvSource({"wave-1, wave-2", "wave-2, wave-1"})
+    void aRepeatWithOtherJobsIsRefused(String first, String then) throws Exception {
+        Wave second = new Wave(2, "lake/{*}/month=WAVE/", "micros", "created").release();
+        new Wave(1, "lake/{*}/month=WAVE/", "micros", "created").release();
+        ActRecord act = recorded(askAmong(BEFORE_2020, first));
+        Reply.Acted refused = askAmong(BEFORE_2020, then);
+        assertThat(refused.code()).isEqualTo(Code.ERASURE_OPEN);
+        assertThat(refused.refusal()).contains(act.id());
+        assertThat(askAmong(BEFORE_2020, first).act()).isEqualTo(act);
+        if (then.equals("wave-1")) {
+            recorded(withdraw(act));
+        } else {
+            second.keepFrom(0);
+        }
+        assertThat(recorded(askAmong(BEFORE_2020, then)).jobs()).containsExactly(then);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"optional: [body]", "defaults: {body: body 3/1}"})
+    void aMigrationThatRenamesTheSelectedColumnFreesAndClosesNothing(String setting) throws Exception {
+        site.write("job.yaml", Site.JOB + setting);
+        releaseAll();
+        ActRecord act = erase(matching("body", "body 3/1"));
+        copy("text");
+        site.verifyAs(MIGRATION.replace("WS", "workspace").replace("BODY", "text"));
+        for (String file : site.deletable(0)) {
+            site.delete(file);
+        }
+        passes();
+        assertThat(ledger().state("notes").custody().erasure(act.id())).isNotNull();
+        site.move("new/0", "aside");
+        assertThat(new Auditor(site).findings()).isEqualTo(FAILED);
+        site.move("aside", "new/0");
+        erase(tenants(3));
+        site.delete("new/3");
+        passes();
+    }
+
+    @Test
+    void aLossThatKeptAJobFromFollowingAMoveStopsTheErasure() throws Exception {
+        new Wave(2, "lake/", "micros", "created").release();
+        new Wave(1, "lake/", "micros", "created").release();
+        new Wave(2, "moved/", "micros", "created").keepFrom(2);
+        site.verify();
+        new Wave(1, "moved/", "micros", "created").keepFrom(0);
+        site.verify();
+        assertThat(askAmong(BEFORE_2020).code()).isEqualTo(Code.RELEASED_ROWS_DIFFER);
+    }
+
     @Test
     void butOneAfterTheRowsWereCopiedBackDoes() throws Exception {
         migrate("workspace", "body");

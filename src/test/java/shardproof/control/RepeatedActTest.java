@@ -161,6 +161,25 @@ class RepeatedActTest extends OnErasures {
         assertThat(audit().erasures()).hasSize(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withoutItsSelectorAnErasureIsNotClosedByALaterAct(boolean accepted) throws Exception {
+        releaseAll();
+        erase(tenants(3));
+        site.delete("state/work/scratch");
+        if (!accepted) {
+            erase(tenants(0));
+        }
+        site.delete(archive(0));
+        if (accepted) {
+            recorded(ask(null, true, false, 0));
+        }
+        assertThat(audit().erasures()).hasSize(1);
+        erase(tenants(3));
+        site.delete(archive(3));
+        passes();
+    }
+
     private Request<Reply.Acted> named(Selection rows, boolean gone) {
         return new Request.Named<>(
                 "ticket", new Request.Erase(site.job(), "a request", rows, gone, List.of(), false, Map.of()));

@@ -190,6 +190,10 @@ final class Acceptance {
                         .distinct()
                         .toList())
                 .thenCompose(found -> rows.pending()
+                        .thenApply(pending -> {
+                            total.lost.addAll(pending.lost());
+                            return pending;
+                        })
                         .thenCompose(pending -> take.apply(
                                 found.values().stream()
                                         .flatMap(each -> failed(each.rows()))

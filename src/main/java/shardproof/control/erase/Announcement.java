@@ -59,12 +59,8 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
         Custody custody = job.custody();
         Predicate<Obligation> moved =
                 MoveRule.hasLeft(job.job(), scanned.session().ledger.custodies());
-        // Rows that a named job has never been seen to hold here are lost, as its audit says.
-        return subtract(
-                custody,
-                moved.negate(),
-                owed -> selector.named().contains(job.job().name())
-                        || owed.home().hasFolderOf(job.home(null)));
+        // Rows that the job has never been seen to hold here are lost too, as its audit says.
+        return subtract(custody, moved.negate(), _ -> true);
     }
 
     /** For those of forgotten jobs, and of jobs whose archives have been released into this one. */
@@ -96,31 +92,24 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
     private CompletableFuture<Void> holdAgainst(Erasure open, SelectedSums pending) {
         Job job = scanned.job().job();
         Selector own = selector.in(job);
-        if (pending.lost().contains(open.id())) {
-            return scanned.session().offLoop(selector.selection()::checkByte).thenAccept(check -> {
-                if (check.equals(open.checkByte())) {
-                    total.again.add(open.id());
-                }
-            });
-        }
+        
         return scanned.session()
                 .offLoop(() -> new ErasureLog(scanned.session())
                         .read(open)
                         .map(other -> new Relation(
                                 other.appliesTo(job) && selectAlike(own, other.in(job)),
                                 ErasureRule.clash(own, open.id(), other.in(job)))))
-                .thenAccept(found -> found.ifPresent(relation -> {
-                    if (relation.same()
-                            && job.name().equals(selector.named().getFirst())
-                            && scanned.open().custody().erasure(open.id()) != null) {
-                        total.repeated = open.id();
-                    }
-                    // One with nothing left is open only because a dry run closes none, or a loss keeps it so.
-                    if (relation.clash() != null && pending.left().containsKey(open.id()) && !relation.same()) {
-                        total.refusals.add(relation.clash());
-                    }
-                }));
-    }
+                .thenCompose(found -> {
+ if (found.isEmpty()) { return noteLost(open); }
+ Relation relation = found.get();
+ if (relation.same() && job.name().equals(selector.named().getFirst()) && scanned.open().custody().erasure(open.id()) != null) { total.repeated = open.id(); }
+ // One with nothing left is open only because a dry run closes none, or a loss keeps it so.
+ if (relation.clash() != null && pending.left().containsKey(open.id()) && !relation.same()) { total.refusals.add(relation.clash()); }
+ return Futures.done(); }); }
+
+private CompletableFuture<Void> noteLost(Erasure open) {
+ total.lost.add(open.id());
+ return scanned.session().offLoop(selector.selection()::checkByte).thenAccept(check -> { if (check.equals(open.checkByte())) { total.again.add(open.id()); } }); }
 
     private static boolean selectAlike(Selector one, Selector other) {
         return one.selection().isSameAs(other.selection())

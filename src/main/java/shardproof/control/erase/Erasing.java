@@ -6,12 +6,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -232,6 +234,9 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
         Act repeated = repeatedBy(total);
         String job = request.job().name();
         Session session = turns.session(job);
+        if (repeated != null && !hasSameJobs(repeated, request, total)) {
+            return completedFuture(Optional.of(Reply.Acted.refused(ErasureRule.otherJobs(repeated.id()))));
+        }
         if (repeated != null) {
             return new ErasureLog(session)
                     .noteAnswer(id)
@@ -275,6 +280,7 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
                 total.remainders,
                 total.outdated,
                 total.again,
+                total.obligations.isEmpty() ? Set.of() : total.lost,
                 stamp);
         var evidence = new EvidenceRemoval(environment, ledger, session.log, session.state());
         return new ErasureLog(session)
@@ -314,17 +320,25 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
         });
     }
 
-    /** The act of an open erasure that has the same selection, and no fewer jobs. A twin of it would outlive its withdrawal. */
+    /** The act of an open erasure that has the same selection. A twin of it would outlive its withdrawal. */
     private @Nullable Act repeatedBy(Subtraction total) {
         String id = total.repeated;
-        Act act = id == null || total.dryRun || !ErasureRule.isOpenForAll(id, ledger.custodies())
+        return id == null || total.dryRun || !ErasureRule.isOpenForAll(id, ledger.custodies())
                 ? null
                 : ledger.findAct(id);
-        return act != null
-                        && total.sharers.stream()
-                                .flatMap(job -> Stream.ofNullable(ledger.find(job)))
-                                .allMatch(job -> job.custody().erasure(act.id()) != null)
-                ? act
-                : null;
+    }
+
+    /** Whether a repeat neither adds a job with rows to the erasure, nor leaves one of its jobs out on purpose. */
+    private boolean hasSameJobs(Act open, Request.Erase request, Subtraction total) {
+        Predicate<JobState> keeps = job -> job.custody().erasure(open.id()) != null;
+        return kept(total.sharers).allMatch(keeps)
+                && (request.jobs().isEmpty()
+                        || kept(Statements.record(open).jobs())
+                                .filter(keeps)
+                                .allMatch(job -> total.jobs.contains(job.job().name()) || isVacated(job)));
+    }
+
+    private Stream<JobState> kept(Collection<String> jobs) {
+        return jobs.stream().flatMap(job -> Stream.ofNullable(ledger.find(job)));
     }
 }

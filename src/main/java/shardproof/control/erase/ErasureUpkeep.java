@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +27,7 @@ import shardproof.rules.custody.Home;
 import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.OutdatingRule;
+import shardproof.rules.custody.Provable;
 import shardproof.task.SelectedSums;
 
 /** Gives new records their remainders, and closes the erasures that have been carried out. */
@@ -74,13 +76,17 @@ public record ErasureUpkeep(ScannedArchive scanned, String caller) {
         return (done.isEmpty() || job.equals(scanned.job().job().name())
                         ? completedFuture(own)
                         : scanned.search(custody).find(custody.open()))
-                .thenApply(found -> new ErasureCommand.FinishErasures(
-                        List.of(job),
-                        finished,
-                        Maps.toMap(
-                                done,
-                                id -> OutdatingRule.byErasure(
-                                        custody, id, Lists.transform(found.records(), ErasedRows.Picked::record)))));
+                .thenApply(found -> {
+                    List<Provable> records = Lists.transform(found.records(), ErasedRows.Picked::record);
+                    // The scanning job may be unable to select the rows that such a record still has.
+                    Set<String> gone = Sets.filter(
+                            done,
+                            id -> lacksItsRows(OpenErasures.of(custody), found, id));
+                    return new ErasureCommand.FinishErasures(
+                            List.of(job),
+                            Maps.toMap(finished.keySet(), gone::contains),
+                            Maps.toMap(gone, id -> OutdatingRule.byErasure(custody, id, records)));
+                });
     }
 
     private CompletableFuture<?> record(List<ErasedRows.Made> made, ErasureLog log) {
@@ -93,6 +99,7 @@ public record ErasureUpkeep(ScannedArchive scanned, String caller) {
                 null,
                 List.of(),
                 Lists.transform(made, ErasedRows.Made::remainder),
+                Set.of(),
                 Set.of(),
                 Set.of(),
                 scanned.session().environment.stamp(caller));
@@ -139,12 +146,14 @@ public record ErasureUpkeep(ScannedArchive scanned, String caller) {
         String id = erasure.id();
 
         boolean gone = pending.lost().contains(id)
-                ? erasure.checkByte() == null
+                ? !erasure.needsSelector()
                         && answersFor(erasure)
                         && pending.left().isEmpty()
                 : !pending.left().containsKey(id);
-        return gone
-                && found.records().stream().noneMatch(each -> open.precedes(each.record(), id))
+        return gone && lacksItsRows(open, found, id); }
+
+/** Whether no record from before the erasure was found, and none is missing. */
+private static boolean lacksItsRows(OpenErasures open, ErasedRows.Found found, String id) { return found.records().stream().noneMatch(each -> open.precedes(each.record(), id))
                 && open.custody().lineage(found.unproved()).stream().noneMatch(each -> open.precedes(each, id));
     }
 }

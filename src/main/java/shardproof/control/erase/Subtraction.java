@@ -25,6 +25,9 @@ final class Subtraction {
     /** The ids of the records that an acceptance outdates. */
     final Set<String> outdated = new TreeSet<>();
 
+    /** The ids of the open erasures whose selectors are lost. */
+    final Set<String> lost = new TreeSet<>();
+
     /** The ids of the open erasures whose lost selectors this one replaces. */
     final Set<String> again = new TreeSet<>();
 

@@ -91,6 +91,7 @@ public record DoubtfulAct(String id, List<Obligation> obligations, String why, b
         UNCOUNTED("it counted none of those that it freed", true),
         TWIN("only its repeat was withdrawn", true),
         OTHER_READING("it read a column in another way than this job does", true),
+        POSSIBLE_TWIN("a later erasure that was withdrawn may have been its repeat", false),
         UNKNOWN_READING("it was announced under a job that is not kept here", false),
         OTHER_FOLDERS("it was announced under a job with other folders", false);
 
@@ -133,6 +134,15 @@ public record DoubtfulAct(String id, List<Obligation> obligations, String why, b
             }
             if (isReadOtherwise(act, owed) || lineage.stream().anyMatch(record -> hasSecondRemainder(act, record))) {
                 return Sign.OTHER_READING;
+            }
+            if (withdrawn.stream()
+                    .anyMatch(other -> other.columns().equals(act.columns())
+                            && other.reason().equals(act.reason())
+                            && other.rows() <= act.rows()
+                            && other.rows() > 0
+                            && act.obligations().containsAll(other.obligations())
+                            && Instant.parse(other.at()).isAfter(Instant.parse(act.at())))) {
+                return Sign.POSSIBLE_TWIN;
             }
             if (act.job().equals(owed.job())) {
                 return null;

@@ -20,8 +20,9 @@ import shardproof.task.StoredSelector;
  * @param verifiedBefore by shard of the job that keeps this copy, the generation of a VERIFIED that did not need the erasure
  * @param finished whether the job that keeps this copy had nothing left to erase when it last looked
  * @param outdates the ids of that job's records which may have had selected rows then
- * @param checkByte {@link Selection#checkByte} if it selected rows that nobody owes. No digest shows when those are gone, so if the
- *     selector is lost, the erasure stays open until it has been announced again.
+ * @param checkByte {@link Selection#checkByte}, until it has been announced again
+ * @param needsSelector whether no digest shows when its rows are gone, since nobody owes some, or a later act could not apply it. If
+ *     the selector is lost, it then stays open until it has been announced again.
  */
 public record Erasure(
         StoredSelector selector,
@@ -31,7 +32,8 @@ public record Erasure(
         Map<Integer, Long> verifiedBefore,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean finished,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> outdates,
-        @Nullable Integer checkByte) {
+        @Nullable Integer checkByte,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean needsSelector) {
     public Erasure {
         verifiedBefore = ImmutableSortedMap.copyOf(verifiedBefore);
         outdates = ImmutableSortedSet.copyOf(requireNonNullElse(outdates, Set.<String>of()));
@@ -40,14 +42,7 @@ public record Erasure(
     /** {@code unowed} tells whether it selects rows that no obligation has. */
     public static Erasure announced(StoredSelector selector, String job, Home archive, Selection rows, boolean unowed) {
         return new Erasure(
-                selector,
-                job,
-                archive,
-                !rows.set().isEmpty(),
-                Map.of(),
-                false,
-                Set.of(),
-                unowed ? rows.checkByte() : null);
+                selector, job, archive, !rows.set().isEmpty(), Map.of(), false, Set.of(), rows.checkByte(), unowed);
     }
 
     /** That of its act. */
@@ -57,15 +52,21 @@ public record Erasure(
 
     /** The copy that a further job keeps. */
     public Erasure with(Map<Integer, Long> verified) {
-        return new Erasure(selector, job, archive, redacts, verified, false, Set.of(), checkByte);
+        return new Erasure(selector, job, archive, redacts, verified, false, Set.of(), checkByte, needsSelector);
     }
 
     public Erasure withFinished(boolean now, Set<String> outdated) {
-        return new Erasure(selector, job, archive, redacts, verifiedBefore, now, outdated, checkByte);
+        return new Erasure(selector, job, archive, redacts, verifiedBefore, now, outdated, checkByte, needsSelector);
     }
 
-    /** Once a later erasure of the same rows answers for those that nobody owes. */
+    /** Once a later erasure of the same rows answers for them. */
     public Erasure announcedAgain() {
-        return new Erasure(selector, job, archive, redacts, verifiedBefore, finished, outdates, null);
+        return new Erasure(selector, job, archive, redacts, verifiedBefore, finished, outdates, null, false);
+    }
+
+    /** Once another act has made remainders without its selector. It does not wait for a repeat that it could not recognise. */
+    public Erasure overtaken() {
+        return new Erasure(
+                selector, job, archive, redacts, verifiedBefore, finished, outdates, checkByte, checkByte != null);
     }
 }

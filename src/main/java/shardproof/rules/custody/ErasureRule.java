@@ -132,6 +132,14 @@ public final class ErasureRule {
                         + ". Give that as archive.path and verify first, or announce the erasure under that archive's job");
     }
 
+    /** A second erasure of the same rows would outlive the withdrawal of the first. */
+    public static Refusal otherJobs(String open) {
+        return new Refusal(
+                Code.ERASURE_OPEN,
+                "an open erasure has the same selection, but other jobs. Announce it under each further job by itself, or first run withdraw --reason TEXT --id "
+                        + open);
+    }
+
     /** Nothing but the operator can tell further months of a table from another table, or from a copy. */
     public static Refusal unnamed(String job, List<String> similar) {
         return new Refusal(
