@@ -8,6 +8,7 @@ the vacated folder, where `erase --gone` could write its rows off, and the erasu
 **Cause.** A home moves only if its rows are no longer proved there. A remainder still named the first copy, and a proof there counted.
 
 **Fix.** Only the obligation's own home counts for that question.
+The gate also looks for such a remainder at that home, since the copy let the real archive go into a shorter-lived one.
 
 **Cost.** None.
 

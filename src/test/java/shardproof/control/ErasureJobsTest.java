@@ -225,7 +225,7 @@ class ErasureJobsTest extends OnErasures {
     @Test
     void aCopyThatWasLeftDuringAnErasureKeepsNoHomeFromMoving() throws Exception {
         releaseAll();
-        erase(tenants(3));
+        erase(matching("body", "body 0/1", "body 1/1", "body 2/1"));
         for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
             site.write(
                     Site.archive(workspace).replace("archive/", "moved/"),
@@ -234,6 +234,12 @@ class ErasureJobsTest extends OnErasures {
         String moved = Site.JOB.replace("archive/", "moved/");
         site.verifyAs(moved);
         copy("body");
+        site.verifyAs(MIGRATION
+                .replace("WS", "workspace")
+                .replace("BODY", "body")
+                .replace("archive/", "moved/")
+                .replace("/'}", "/', keptUntil: 2099-01-01}"));
+        assertThat(site.release(0, null).code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
         site.verifyAs(
                 MIGRATION.replace("WS", "workspace").replace("BODY", "body").replace("archive/", "moved/"));
         for (String file : site.deletable(0)) {

@@ -92,7 +92,7 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
     private CompletableFuture<Void> holdAgainst(Erasure open, SelectedSums pending) {
         Job job = scanned.job().job();
         Selector own = selector.in(job);
-        
+
         return scanned.session()
                 .offLoop(() -> new ErasureLog(scanned.session())
                         .read(open)
@@ -100,16 +100,31 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                                 other.appliesTo(job) && selectAlike(own, other.in(job)),
                                 ErasureRule.clash(own, open.id(), other.in(job)))))
                 .thenCompose(found -> {
- if (found.isEmpty()) { return noteLost(open); }
- Relation relation = found.get();
- if (relation.same() && job.name().equals(selector.named().getFirst()) && scanned.open().custody().erasure(open.id()) != null) { total.repeated = open.id(); }
- // One with nothing left is open only because a dry run closes none, or a loss keeps it so.
- if (relation.clash() != null && pending.left().containsKey(open.id()) && !relation.same()) { total.refusals.add(relation.clash()); }
- return Futures.done(); }); }
+                    if (found.isEmpty()) {
+                        return noteLost(open);
+                    }
+                    Relation relation = found.get();
+                    if (relation.same()
+                            && job.name().equals(selector.named().getFirst())
+                            && scanned.open().custody().erasure(open.id()) != null) {
+                        total.repeated = open.id();
+                    }
+                    // One with nothing left is open only because a dry run closes none, or a loss keeps it so.
+                    if (relation.clash() != null && pending.left().containsKey(open.id()) && !relation.same()) {
+                        total.refusals.add(relation.clash());
+                    }
+                    return Futures.done();
+                });
+    }
 
-private CompletableFuture<Void> noteLost(Erasure open) {
- total.lost.add(open.id());
- return scanned.session().offLoop(selector.selection()::checkByte).thenAccept(check -> { if (check.equals(open.checkByte())) { total.again.add(open.id()); } }); }
+    private CompletableFuture<Void> noteLost(Erasure open) {
+        total.lost.add(open.id());
+        return scanned.session().offLoop(selector.selection()::checkByte).thenAccept(check -> {
+            if (check.equals(open.checkByte())) {
+                total.again.add(open.id());
+            }
+        });
+    }
 
     private static boolean selectAlike(Selector one, Selector other) {
         return one.selection().isSameAs(other.selection())

@@ -79,9 +79,7 @@ public record ErasureUpkeep(ScannedArchive scanned, String caller) {
                 .thenApply(found -> {
                     List<Provable> records = Lists.transform(found.records(), ErasedRows.Picked::record);
                     // The scanning job may be unable to select the rows that such a record still has.
-                    Set<String> gone = Sets.filter(
-                            done,
-                            id -> lacksItsRows(OpenErasures.of(custody), found, id));
+                    Set<String> gone = Sets.filter(done, id -> lacksItsRows(OpenErasures.of(custody), found, id));
                     return new ErasureCommand.FinishErasures(
                             List.of(job),
                             Maps.toMap(finished.keySet(), gone::contains),
@@ -150,10 +148,12 @@ public record ErasureUpkeep(ScannedArchive scanned, String caller) {
                         && answersFor(erasure)
                         && pending.left().isEmpty()
                 : !pending.left().containsKey(id);
-        return gone && lacksItsRows(open, found, id); }
+        return gone && lacksItsRows(open, found, id);
+    }
 
-/** Whether no record from before the erasure was found, and none is missing. */
-private static boolean lacksItsRows(OpenErasures open, ErasedRows.Found found, String id) { return found.records().stream().noneMatch(each -> open.precedes(each.record(), id))
+    /** Whether no record from before the erasure was found, and none is missing. */
+    private static boolean lacksItsRows(OpenErasures open, ErasedRows.Found found, String id) {
+        return found.records().stream().noneMatch(each -> open.precedes(each.record(), id))
                 && open.custody().lineage(found.unproved()).stream().noneMatch(each -> open.precedes(each, id));
     }
 }

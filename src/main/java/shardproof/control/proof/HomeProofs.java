@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
@@ -32,6 +33,7 @@ import shardproof.rules.PlaceRule;
 import shardproof.rules.Placing;
 import shardproof.rules.ShardState;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.Obligation;
@@ -86,7 +88,7 @@ public final class HomeProofs {
             Collection<Obligation> owed, Set<String> proved, Map<String, String> fleeting) {
         Map<Home, Map<Obligation, List<Provable>>> byHome = new LinkedHashMap<>();
         for (Obligation obligation : owed) {
-            for (Provable record : lineage(obligation)) {
+            for (Provable record : atPresentHomes(obligation)) {
                 byHome.computeIfAbsent(pinned(record.home(), obligation), _ -> new LinkedHashMap<>())
                         .computeIfAbsent(obligation, _ -> new ArrayList<>())
                         .add(record);
@@ -239,6 +241,21 @@ public final class HomeProofs {
                         .archiveNode()
                         .equals(obligation.home().node());
         return !verifiedSince && (owner.doubts() > 0 || state.verdict() == Verdict.MISMATCH);
+    }
+
+    /** A remainder names the archive in which it was made, which may be a copy that the other records have left. */
+    private List<Provable> atPresentHomes(Obligation obligation) {
+        List<Provable> lineage = lineage(obligation);
+        Set<String> folders = lineage.stream()
+                .filter(record -> record.remainder() == null)
+                .map(record -> record.home().folder())
+                .collect(Collectors.toSet());
+        return lineage.stream()
+                .map(record -> record instanceof Heir heir
+                                && !folders.contains(heir.home().folder())
+                        ? heir.with(obligation.home().withNode(null))
+                        : record)
+                .toList();
     }
 
     private List<Provable> lineage(Obligation obligation) {
