@@ -18,6 +18,9 @@ import shardproof.api.UnavailableException;
 import shardproof.common.Code;
 import shardproof.control.WatchedStore.Moment;
 import shardproof.store.Place;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import shardproof.reconcile.Verdict;
 import shardproof.workstore.MemoryStore;
 
 /** A bad read stops the gate, whatever becomes of the task that made it. */
@@ -91,6 +94,31 @@ class FindingsOnNodesTest extends OnNodes {
 
         assertThat(awaitDoubt()).contains("Connection refused");
         assertOnlyAGoodReadOpensTheGate(sound, 0, certificate);
+    }
+
+    @Test
+    void aFailedSecondReadOfASourceStopsNoWorker() throws IOException {
+        site.delete(Site.archive(1));
+        join("worker", sound);
+        site.verify();
+        sound.always(Moment.BEFORE_READ, Site.source(1), DENY);
+        site.write(Site.archive(1), List.of(Row.of(1, 4)));
+        Queue<Request.Finding> sent = new ConcurrentLinkedQueue<>();
+        beforeWorkersRequest = request -> {
+            if (request instanceof Request.Finding finding) {
+                sent.add(finding);
+            }
+        };
+
+        var run = site.start(false, false);
+        Site.await(() -> !sent.isEmpty());
+
+        assertThat(site.call(sent.element())).as("the worker polls only once this is answered").isNotNull();
+        site.finish(run);
+        assertThat(site.status().doubt()).isNull();
+        sound.behave();
+        site.write(Site.archive(1), Row.all(1));
+        assertThat(Site.verdicts(site.verify())).containsOnly(Verdict.VERIFIED);
     }
 
     private void failWhileCutOff(String file) {

@@ -198,8 +198,8 @@ public final class ScanCache {
 
     /** Lets no attempt at this chunk's scan pass it, since a worker has just met a bad file there. */
     public void noteFault(Chunk chunk) {
-        Flight flight = flights.get(id(chunk));
-        if (flight != null && chunk.owner() == FileRole.ARCHIVE) {
+        Flight flight = chunk.owner() == FileRole.ARCHIVE ? flights.get(id(chunk)) : null;
+        if (flight != null) {
             flight.faulted = true;
         }
     }
