@@ -23,7 +23,24 @@ public final class GuessedValue {
     private static final Pattern TIME = Pattern.compile("([0-9]{4})[-/]([0-9]{1,2})[-/]([0-9]{1,2})"
             + "(?:[ t]([0-9]{1,2}):([0-9]{1,2})(?::([0-9]{1,2})(?:\\.([0-9]{1,9}))?)? ?(z|[+-][0-9:]{2,5})?)?");
 
+    /** Spark takes the suffixes of Java's literals, and DuckDB takes these words for dates. */
+    private static final Pattern ODD_LITERAL = Pattern.compile("(?i)" + NUMBER + "[df]|-?inf(inity)?|epoch");
+
+    /** Spark reads any other number as a double. */
+    private static final Pattern EXACT_NUMBER = Pattern.compile("-?[0-9]{1,38}");
+
     private GuessedValue() {}
+
+    /** Whether an engine may give back another text than the folder holds. */
+    public static boolean mayChange(String text) {
+        return !of(text).equals(text) || (text.length() <= MAX_LENGTH && (ODD_LITERAL.matcher(text).matches() || isRounded(text)));
+    }
+
+    private static boolean isRounded(String text) {
+        return NUMBER.matcher(text).matches()
+                && !EXACT_NUMBER.matcher(text).matches()
+                && BigDecimal.valueOf(Double.parseDouble(text)).compareTo(new BigDecimal(text)) != 0;
+    }
 
     /** One text for all spellings of a number, a time or a truth value. Any other text stays as it is. */
     public static String of(String text) {

@@ -392,7 +392,7 @@ public final class RowScanner implements AutoCloseable {
     }
 
     private void checkGuess(String column, String text) {
-        if (!GuessedValue.of(text).equals(text)
+        if (GuessedValue.mayChange(text)
                 && !job.archiveSettings().assume().contains(Assumption.TYPED_FOLDERS)) {
             misreadFolder = FileFault.of(
                             Code.READ_BACK,

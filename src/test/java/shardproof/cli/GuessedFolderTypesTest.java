@@ -16,6 +16,8 @@ class GuessedFolderTypesTest {
 
     @ParameterizedTest
     @CsvSource({"00501, 3", "0x1F, 3", "1.10, 3", "1e3, 3", "2024-1-5, 3", "501, 0", "2024-01-05, 0", "north, 0"})
+    @CsvSource({"7d, 3", "1.5F, 3", "inf, 3", "epoch, 3", "0.1234567890123456789, 3", "7w, 0", "1.5, 0"})
+    @CsvSource({"123456789012345678901234567890123456789, 3", "12345678901234567890123456789012345678, 0"})
     void oneThatWouldNotNeedsTheOperatorsWord(String text, int exitCode) throws Exception {
         Inputs.writeParquet(root.resolve("source/part"), "SELECT 1 AS id, '" + text + "' AS zip", "");
         Inputs.writeParquet(root.resolve("archive/zip=" + text + "/part"), "SELECT 1 AS id", "");
