@@ -61,6 +61,7 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
         JsonNode stated = statistics(add);
         Statistics statistics =
                 new Statistics(stated.path("minValues"), stated.path("maxValues"), stated.path("nullCount"));
+        Long records = count(stated.path("numRecords"));
         List<FieldClaim> claims = new ArrayList<>();
         List<TableFile.Flaw> flaws = new ArrayList<>(0);
         List<TableField> fields = new ArrayList<>();
@@ -74,14 +75,14 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
                 claims.add(new FieldClaim(List.of(field.name()), null, null, null, null, null, List.of(partition)));
                 fields.add(withoutDefault(claims.getLast().bind(field)));
             } else {
-                addClaims(field, List.of(), statistics.of(field), claims, flaws);
+                addClaims(field, List.of(), statistics.of(field), records, claims, flaws);
                 fields.add(field);
             }
         }
         return new TableFile(
                 table.id(),
                 schema.binding().with(fields),
-                count(stated.path("numRecords")),
+                records,
                 DeletedRows.encode(deleted),
                 claims,
                 flaws);
@@ -130,11 +131,12 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
             TableField field,
             List<String> above,
             Statistics statistics,
+            @Nullable Long records,
             List<FieldClaim> claims,
             List<TableFile.Flaw> flaws) {
         List<String> names = FieldClaim.pathOf(above, field);
         if (field.type() == ColumnType.STRUCT) {
-            field.children().forEach(child -> addClaims(child, names, statistics.of(child), claims, flaws));
+            field.children().forEach(child -> addClaims(child, names, statistics.of(child), records, claims, flaws));
             return;
         }
         if (field.type() == ColumnType.INT && field.width() < Integer.SIZE) {
@@ -149,7 +151,9 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
                     null,
                     List.of()));
         }
-        if (field.type() == ColumnType.FLOAT && (isNoNumber(statistics.least()) || isNoNumber(statistics.most()))) {
+        // The rows are held to this count, so then there is no value that a bound could hide.
+        boolean onlyNulls = records != null && records.equals(count(statistics.nulls()));
+        if (field.type() == ColumnType.FLOAT && !onlyNulls && (isNoNumber(statistics.least()) || isNoNumber(statistics.most()))) {
             flaws.add(new TableFile.Flaw(names.getFirst(), Misreading.BOUND_IS_NO_NUMBER));
         }
         FieldClaim claim = new FieldClaim(

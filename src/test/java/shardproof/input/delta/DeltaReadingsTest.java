@@ -78,6 +78,15 @@ class DeltaReadingsTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"NULL, 1,", "1, 0, null or NaN", "1, 1, only NULLs"})
+    void aFloatsBoundMayBeNullOnlyWhereItHasNoValue(String value, int nulls, String fault) throws Exception {
+        job = Inputs.job(delta.folder, "id int", "body float");
+        String statistics = "{'numRecords': 1, 'maxValues': {'body': null}, 'nullCount': {'body': " + nulls + "}}";
+        commit("'double'", withStatistics(delta.write("SELECT 1 AS id, " + value + "::DOUBLE AS body"), statistics));
+        assertReadsBack(fault);
+    }
+
+    @ParameterizedTest
     @CsvSource({"float,", "double, bounds"})
     void aWidenedFloatsBoundIsReadAsADouble(String type, String fault) throws Exception {
         job = Inputs.job(delta.folder, "id int", "body float");
