@@ -65,7 +65,7 @@ final class BlindSpots {
         Set<String> all = new TreeSet<>(shown);
         boolean versioned = versions.mayBeKept(top);
         if (versioned) {
-            versions.visit(top, range, key -> {
+            versions.visitInByteOrder(top, range, key -> {
                 if (key.deleted()) {
                     all.add(key.path());
                 }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import shardproof.store.PathRange;
 
 /** The latest version of each key, which unlike a listing also shows the keys that were deleted. */
@@ -45,10 +46,19 @@ final class S3Versions {
     /** Visits the keys that the range may hold. */
     void visit(S3Path folder, PathRange range, Consumer<Latest> visitor) throws IOException {
         String after = range.after();
+        visitFrom(after == null ? null : startFor(after, folder), folder, range, visitor);
+    }
+
+    /** The same without going back before the range, for a precaution that concerns only a server which lists in byte order. */
+    void visitInByteOrder(S3Path folder, PathRange range, Consumer<Latest> visitor) throws IOException {
+        visitFrom(range.after(), folder, range, visitor);
+    }
+
+    private void visitFrom(@Nullable String after, S3Path folder, PathRange range, Consumer<Latest> visitor) throws IOException {
         String upTo = range.upTo();
         Map<String, String> marker = after == null
                 ? Map.of()
-                : Map.of("key-marker", S3Path.parse(startFor(after, folder)).key());
+                : Map.of("key-marker", S3Path.parse(after).key());
         Set<Map<String, String>> asked = new HashSet<>();
         while (asked.add(marker)) {
             Map<String, String> query = new HashMap<>(marker);

@@ -18,6 +18,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.store.PathRange;
 import shardproof.store.S3Server;
+import shardproof.store.FaultyProxy;
+import shardproof.store.Store;
+import shardproof.store.Stores;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.ArrayList;
 import shardproof.store.StoredFile;
 
 @Tag("slow")
@@ -46,6 +52,32 @@ class MinioStoreTest extends S3Contract {
             assertThat(store.retention(folder).expires(files.getLast()))
                     .isBetween(written.plus(Duration.ofDays(10)), written.plus(Duration.ofDays(11)));
         }
+    }
+
+    @Test
+    void theSearchForHiddenFoldersListsOnlyTheVersionsOfItsRange() throws IOException {
+        try (BucketAdmin admin = new BucketAdmin(server)) {
+            folder = admin.create();
+            admin.enableVersioning(folder);
+        }
+        writeAll(List.of("year/early", "year/late", "year/late/_SUCCESS"));
+        store.delete(folder + "year/late");
+        Queue<String> versions = new ConcurrentLinkedQueue<>();
+
+        try (FaultyProxy proxy = new FaultyProxy(server.environment());
+                Store watched = Stores.open(proxy.environment())) {
+            proxy.apply((request, real) -> {
+                FaultyProxy.Answer answer = real.ask(request);
+                versions.add(request.target().contains("versions") ? answer.text() : "");
+                return answer;
+            });
+            var range = new PathRange(folder + "year/f", null);
+            List<String> shown = new ArrayList<>();
+            watched.listing().visit(folder, range, file -> shown.add(file.path()));
+
+            assertThat(watched.listing().blindSpots(folder, range, shown, _ -> true)).hasSize(1);
+        }
+        assertThat(String.join("", versions)).contains("late").doesNotContain("early");
     }
 
     /** Each case is the parts' numbers, their sizes in MiB, and whether the store tells enough to compute the checksum. */
