@@ -32,6 +32,7 @@ import shardproof.task.ProbeResult;
 import shardproof.task.ProbeTask;
 import shardproof.task.Result;
 import shardproof.workstore.EvidenceStore;
+import shardproof.store.UnknownExpiryException;
 import shardproof.workstore.ReadAhead;
 
 /**
@@ -160,7 +161,8 @@ final class ExpirySearch {
             if (e.getCause() instanceof StoreAccessException) {
                 throw e;
             }
-            return new Told(null, (Result.Refused) e.trouble());
+            Instant atLatest = e.getCause() instanceof UnknownExpiryException unknown ? unknown.atLatest() : null;
+            return new Told(atLatest, (Result.Refused) e.trouble());
         }
     }
 }

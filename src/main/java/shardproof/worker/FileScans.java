@@ -19,6 +19,8 @@ import shardproof.reconcile.LeftOutRows;
 import shardproof.reconcile.Summary;
 import shardproof.scan.RowScanner;
 import shardproof.store.StoreAccessException;
+import java.util.Optional;
+import shardproof.workstore.ReadAhead;
 import shardproof.store.StoredFile;
 
 /** Reads the files of one scan, each whole, into its summary and key index. It parses only confirmed bytes. */
@@ -64,6 +66,7 @@ final class FileScans {
                 .orElse(0);
         ScannedFile[] done = new ScannedFile[splits.size()];
         Map<Integer, FileRole.Data> toRead = new TreeMap<>();
+        Map<Integer, FileRole> toExamine = new TreeMap<>();
         for (int number = 0; number < splits.size(); number++) {
             Split split = splits.get(number);
             ScannedFile known = inherited.isEmpty() ? null : inherited.get(split.identity());
@@ -80,8 +83,17 @@ final class FileScans {
                     nextSerial++;
                 }
             } else {
-                done[number] = withoutRows(split, examine(split.file(), role));
+                toExamine.put(number, role);
             }
+        }
+        if (!toExamine.isEmpty()) {
+            ReadAhead.forPath(splits.getFirst().file().path())
+                    .within(context.budgetBytes / 2)
+                    .forEach(
+                            List.copyOf(toExamine.entrySet()),
+                            each -> splits.get(each.getKey()).file().size(),
+                            each -> Optional.ofNullable(examine(splits.get(each.getKey()).file(), each.getValue())),
+                            (each, fault) -> done[each.getKey()] = withoutRows(splits.get(each.getKey()), fault.orElse(null)));
         }
         try (FileParser parser = new FileParser(context, null)) {
             reader.forEachConfirmed(

@@ -32,6 +32,10 @@ import shardproof.store.FaultyProxy;
 import shardproof.store.S3Server;
 import shardproof.store.Store;
 import shardproof.store.Stores;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import com.google.common.util.concurrent.Uninterruptibles;
 import shardproof.store.s3.BucketAdmin;
 
 /** Jobs on real servers that hide and expire files without a sign, and so need a count or the operator's word. */
@@ -52,6 +56,10 @@ class OtherStoresTest extends OnSite {
                         answer.body(),
                         answer.delivery());
     };
+
+    private static final String RULES = """
+            <LifecycleConfiguration><Rule><Status>Enabled</Status><Filter><Prefix>archive/workspace=1/</Prefix></Filter>
+            <Expiration><Days>7</Days></Expiration></Rule>%s</LifecycleConfiguration>""";
 
     private static S3Server minio;
     private static S3Server seaweedFs;
@@ -190,6 +198,68 @@ class OtherStoresTest extends OnSite {
 
         assertThat(verdicts(site.verify())).containsExactly(MISMATCH, VERIFIED, VERIFIED);
         assertThat(site.release(0, certificate).code()).isEqualTo(Code.CERTIFICATE_VOID);
+    }
+
+    @Test
+    void theRulesThatSeaweedFsMayHaveHadHideNoneThatItShows() throws Exception {
+        verifyAndCheckOn(seaweedFs);
+
+        admin.configure(bucket, "lifecycle", RULES.formatted(""));
+
+        assertTheKnownRuleCountsBesideTheDoubt();
+    }
+
+    @Test
+    void anUnknownRuleHidesNoKnownOne() throws Exception {
+        verifyAndCheckOn(minio);
+        admin.configure(bucket, "lifecycle", RULES.formatted(""));
+
+        proxy.apply((request, server) -> request.target().contains("?lifecycle")
+                ? server.ask(request).withText(RULES.formatted("<Rule><Status>Enabled</Status><Shred/></Rule>"))
+                : server.ask(request));
+
+        assertTheKnownRuleCountsBesideTheDoubt();
+    }
+
+    @Test
+    void theChecksumFilesOfAnExportAreExaminedSideBySide() throws IOException {
+        CountDownLatch asked = new CountDownLatch(3);
+        AtomicBoolean waitedAlone = new AtomicBoolean();
+        upload(minio, (request, server) -> {
+            if (request.isDownload() && request.target().contains(".crc")) {
+                asked.countDown();
+                if (!Uninterruptibles.awaitUninterruptibly(asked, Duration.ofSeconds(10))) {
+                    waitedAlone.set(true);
+                }
+            }
+            return server.ask(request);
+        });
+        for (String name : List.of(".a.crc", ".b.crc", ".c.crc")) {
+            direct.write(bucket + "source/shard=0/" + name, MemorySegment.ofArray(new byte[12]), Store.Durability.SYNCED);
+        }
+
+        assertThat(verdicts(site.verifyAs(job(counts(0), "assume: separate-copy")))).containsOnly(VERIFIED);
+        assertThat(asked.getCount()).isZero();
+        assertThat(waitedAlone).isFalse();
+    }
+
+    private void verifyAndCheckOn(S3Server server) throws IOException {
+        upload(server, FaultyProxy.Rule.PASS);
+        // The watched store would answer for the bucket's rules itself.
+        service.close();
+        service = LocalService.open(site.path("state"), proxied, 2);
+        site.use(service);
+        site.verifyAs(job(counts(0), "assume: [visible-expiry, separate-copy]"));
+        assertThat(site.check(1, null).code()).isNull();
+        assertThat(site.check(2, null).code()).isNull();
+    }
+
+    private void assertTheKnownRuleCountsBesideTheDoubt() throws InterruptedException {
+        assertThat(site.fetch(1).code()).isEqualTo(Code.ARCHIVE_EXPIRES);
+        assertThat(site.check(2, null).code()).isEqualTo(Code.ARCHIVE_EXPIRES);
+        JobStatus audit = new Auditor(site).audit(null);
+        assertThat(Auditor.findings(audit)).containsExactly("1 archive-expires", "2 VERIFIED");
+        assertThat(audit.warnings()).anyMatch(warning -> warning.contains("lifecycle rule"));
     }
 
     private void assertOnlyACountShowsTheHiddenRow() throws IOException {

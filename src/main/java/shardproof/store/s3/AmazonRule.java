@@ -51,26 +51,39 @@ record AmazonRule(
     private static final Set<String> FILTER_PARTS =
             Set.of("And", "Prefix", "Tag", "Key", "Value", "ObjectSizeGreaterThan", "ObjectSizeLessThan");
 
-    /** The parts of a {@code Rule} element that delete current objects. An unknown action may do so too, and throws. */
+    /** The parts of a {@code Rule} element that are known to delete current objects. */
     static List<AmazonRule> parse(XmlElement rule) {
-        String status = rule.children("Status")
+        return isDisabled(rule)
+                ? List.of()
+                : expirations(rule)
+                        .map(expiration -> parse(rule, expiration))
+                        .filter(parsed -> parsed.age != null || parsed.date != null)
+                        .toList();
+    }
+
+    /** Those that may do so too. */
+    static Stream<String> unknownParts(XmlElement rule) {
+        return isDisabled(rule)
+                ? Stream.empty()
+                : Stream.concat(
+                        rule.childrenBesides(Sets.union(EXPIRATIONS, OTHER_PARTS)),
+                        expirations(rule).flatMap(expiration -> expiration.childrenBesides(EXPIRATION_PARTS)));
+    }
+
+    private static boolean isDisabled(XmlElement rule) {
+        return rule.children("Status")
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("no status"))
-                .text();
-        if (status.equals("Disabled")) {
-            return List.of();
-        }
-        rule.requireOnly(Sets.union(EXPIRATIONS, OTHER_PARTS));
-        return rule.children()
-                .filter(part -> EXPIRATIONS.contains(part.name()))
-                .map(expiration -> parse(rule, expiration))
-                .filter(parsed -> parsed.age != null || parsed.date != null)
-                .toList();
+                .text()
+                .equals("Disabled");
+    }
+
+    private static Stream<XmlElement> expirations(XmlElement rule) {
+        return rule.children().filter(part -> EXPIRATIONS.contains(part.name()));
     }
 
     /** An unknown part of a filter may negate or widen the others, so such a rule counts for every object. */
     private static AmazonRule parse(XmlElement rule, XmlElement expiration) {
-        expiration.requireOnly(EXPIRATION_PARTS);
         Duration age = positive(expiration, "Days").map(Duration::ofDays).orElse(null);
         Instant date = expiration.time("Date").orElse(null);
         if (!rule.all("Filter")

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import com.google.common.collect.Streams;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,15 +40,6 @@ record GoogleRule(
      * @param configuration all of the bucket's rules
      */
     static Optional<GoogleRule> parse(XmlElement rule, XmlElement configuration) {
-        rule.requireOnly(Set.of("Action", "Condition", "ID"));
-        rule.all("Action")
-                .forEach(action ->
-                        action.requireOnly(Set.of("Delete", "SetStorageClass", "AbortIncompleteMultipartUpload")));
-        // An unknown condition can only narrow the rule, unless it holds others, which it may negate.
-        rule.all("Condition")
-                .flatMap(XmlElement::children)
-                .filter(condition -> !condition.name().startsWith("Matches"))
-                .forEach(condition -> condition.requireOnly(Set.of()));
         boolean harmless = rule.text("SetStorageClass").isPresent()
                 || rule.text("AbortIncompleteMultipartUpload").isPresent();
         if (rule.text("Delete").isEmpty() && !harmless) {
@@ -67,6 +59,24 @@ record GoogleRule(
                 rule.time("CreatedBefore").orElse(Instant.MAX),
                 rule.number("DaysSinceCustomTime").map(Duration::ofDays).orElse(null),
                 rule.time("CustomTimeBefore").orElse(null)));
+    }
+
+    /** The parts of a {@code Rule} element that may delete more than {@link #parse} finds. */
+    static Stream<String> unknownParts(XmlElement rule) {
+        return Streams.concat(
+                rule.childrenBesides(Set.of("Action", "Condition", "ID")),
+                rule.all("Action")
+                        .flatMap(action -> action.childrenBesides(
+                                Set.of("Delete", "SetStorageClass", "AbortIncompleteMultipartUpload"))),
+                nestedConditions(rule));
+    }
+
+    /** An unknown condition can only narrow the rule, unless it holds others, which it may negate. */
+    private static Stream<String> nestedConditions(XmlElement rule) {
+        return rule.all("Condition")
+                .flatMap(XmlElement::children)
+                .filter(condition -> !condition.name().startsWith("Matches"))
+                .flatMap(condition -> condition.childrenBesides(Set.of()));
     }
 
     private static boolean sparesCurrentVersions(XmlElement rule) {

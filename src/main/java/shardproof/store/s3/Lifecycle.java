@@ -21,9 +21,10 @@ import org.jspecify.annotations.Nullable;
  * @param rules those that delete current objects
  * @param harmless the ids of the others
  * @param noncurrentAges by a rule's id, how long it keeps old versions
+ * @param doubt why the bucket may delete objects sooner than these rules say
  */
-record Lifecycle(List<LifecycleRule> rules, Set<String> harmless, Map<String, Duration> noncurrentAges) {
-    static final Lifecycle NONE = new Lifecycle(List.of(), Set.of(), Map.of());
+record Lifecycle(List<LifecycleRule> rules, Set<String> harmless, Map<String, Duration> noncurrentAges, @Nullable String doubt) {
+    static final Lifecycle NONE = new Lifecycle(List.of(), Set.of(), Map.of(), null);
 
     /** Reads an answer to GetBucketLifecycleConfiguration. */
     static Lifecycle parse(XmlElement root) throws RetryableException {
@@ -35,15 +36,17 @@ record Lifecycle(List<LifecycleRule> rules, Set<String> harmless, Map<String, Du
         Set<String> harmless = new HashSet<>();
         Set<String> harmful = new HashSet<>();
         Map<String, Duration> noncurrentAges = new HashMap<>();
+        List<String> unknown = new ArrayList<>(
+                root.childrenBesides(Set.of("Rule", "TransitionDefaultMinimumObjectSize", "ExpiryUpdatedAt")).toList());
         try {
-            root.requireOnly(Set.of("Rule", "TransitionDefaultMinimumObjectSize", "ExpiryUpdatedAt"));
             for (XmlElement rule : root.all("Rule").toList()) {
+                boolean googles = rule.text("Action").isPresent();
                 boolean deletes = rules.addAll(
-                        rule.text("Action").isPresent()
-                                ? GoogleRule.parse(rule, root).stream().toList()
-                                : AmazonRule.parse(rule));
+                        googles ? GoogleRule.parse(rule, root).stream().toList() : AmazonRule.parse(rule));
+                boolean mayDelete = unknown.addAll(
+                        (googles ? GoogleRule.unknownParts(rule) : AmazonRule.unknownParts(rule)).toList());
                 rule.text("ID").filter(id -> !id.isEmpty()).ifPresent(id -> {
-                    (deletes ? harmful : harmless).add(id);
+                    (deletes || mayDelete ? harmful : harmless).add(id);
                     rule.all("NoncurrentVersionExpiration")
                             .flatMap(old -> AmazonRule.positive(old, "NoncurrentDays").stream())
                             .forEach(days -> noncurrentAges.put(id, Duration.ofDays(days)));
@@ -53,7 +56,15 @@ record Lifecycle(List<LifecycleRule> rules, Set<String> harmless, Map<String, Du
             throw new RetryableException("S3 sent a lifecycle rule of an unknown form: " + e.getMessage());
         }
         harmless.removeAll(harmful);
-        return new Lifecycle(rules, harmless, noncurrentAges);
+        String doubt = unknown.isEmpty()
+                ? null
+                : "has a lifecycle rule of an unknown form (" + unknown.getFirst()
+                        + "), which may delete any file. Remove or disable that rule";
+        return new Lifecycle(rules, harmless, noncurrentAges, doubt);
+    }
+
+    Lifecycle withDoubt(String other) {
+        return new Lifecycle(rules, harmless, noncurrentAges, other);
     }
 
     boolean mayCover(String key, long size) {

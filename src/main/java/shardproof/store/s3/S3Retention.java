@@ -35,12 +35,9 @@ final class S3Retention implements Retention {
                 XmlElement answer = XmlElement.parse(client.send(request, null).body());
                 Lifecycle shown = Lifecycle.parse(answer);
                 // SeaweedFS stamps a lifetime on each file for good, and no request shows which rules a bucket has had.
-                if (client.vendor(bucket) == Vendor.SEAWEEDFS) {
-                    throw new UnknownExpiryException(
-                            bucket
-                                    + ": has or had a lifecycle rule, and SeaweedFS goes on deleting files by rules that were replaced or removed. Copy the archive to a bucket that never had one");
-                }
-                return shown;
+                return client.vendor(bucket) == Vendor.SEAWEEDFS
+                        ? shown.withDoubt("has or had a lifecycle rule, and SeaweedFS goes on deleting files by rules that were replaced or removed. Copy the archive to a bucket that never had one")
+                        : shown;
             });
         } catch (NoSuchFileException e) {
             return Lifecycle.NONE;
@@ -61,6 +58,19 @@ final class S3Retention implements Retention {
 
     @Override
     public @Nullable Instant expires(StoredFile file) throws IOException {
+        if (lifecycle == null || lifecycle.doubt() == null) {
+            return shownExpiry(file);
+        }
+        Instant atLatest;
+        try {
+            atLatest = shownExpiry(file);
+        } catch (UnknownExpiryException e) {
+            atLatest = e.atLatest();
+        }
+        throw new UnknownExpiryException(S3Path.parse(file.path()).root() + ": " + lifecycle.doubt(), atLatest);
+    }
+
+    private @Nullable Instant shownExpiry(StoredFile file) throws IOException {
         S3Path path = S3Path.parse(file.path());
         if (amazon && lifecycle != null && !lifecycle.mayCover(path.key(), file.size())) {
             return null;
@@ -75,7 +85,7 @@ final class S3Retention implements Retention {
     @Override
     public boolean mayDeleteIn(String folder) throws IOException {
         String prefix = S3Path.parse(folder).key();
-        return !amazon || lifecycle == null || lifecycle.rules().stream().anyMatch(rule -> rule.mayCoverAny(prefix));
+        return !amazon || lifecycle == null || lifecycle.doubt() != null || lifecycle.rules().stream().anyMatch(rule -> rule.mayCoverAny(prefix));
     }
 
     private final class Asked implements LifecycleRule.Subject {

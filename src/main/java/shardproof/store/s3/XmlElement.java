@@ -1,6 +1,5 @@
 package shardproof.store.s3;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
@@ -83,9 +82,9 @@ record XmlElement(Element element) {
         return children().filter(child -> child.name().equals(name));
     }
 
-    /** Throws an {@link IllegalArgumentException} if an element directly below this one has another name. */
-    void requireOnly(Set<String> known) {
-        children().forEach(child -> checkArgument(known.contains(child.name()), "%s in %s", child.name(), name()));
+    /** Describes each element directly below this one that has none of these names. */
+    Stream<String> childrenBesides(Set<String> known) {
+        return children().filter(child -> !known.contains(child.name())).map(child -> child.name() + " in " + name());
     }
 
     /** The elements of this name at any depth. */

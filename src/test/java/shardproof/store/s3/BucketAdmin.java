@@ -70,7 +70,7 @@ public final class BucketAdmin implements AutoCloseable {
     }
 
     @SuppressWarnings("deprecation")
-    void configure(String root, String topic, String xml) throws IOException {
+    public void configure(String root, String topic, String xml) throws IOException {
         byte[] body = xml.getBytes(UTF_8);
         String md5 =
                 Base64.getEncoder().encodeToString(Hashing.md5().hashBytes(body).asBytes());
