@@ -25,7 +25,7 @@ A replaced rule leaves no sign in any S3 answer, as `SeaweedFsStoreTest` shows o
 and only the filer's API shows the lifetime. That API has another port and other credentials, which a job does not name.
 
 So the only sign is that the bucket has a configuration at all. Version 0.6.0 refused on it, and 0.7.0 passed harmless rules to spare sound buckets. A tester then lost a file in a second way, by renaming
-it out of an expiring prefix. Since such a bucket cannot be shown to be sound, it is refused again. That also removed the arithmetic for SeaweedFS's rounded lifetimes.
+it out of an expiring prefix. Since such a bucket cannot be shown to be sound, it is refused again.
 At first this refusal also hid the rules that a bucket does show, so [audits passed](bugs/doubt-hides-known-expiry.md).
 
 ## A lone worker on a stale copy

@@ -8,6 +8,6 @@
 
 **Fix.** A configuration keeps its known rules beside its doubt. Each file is still reported as unknown, but with the latest day that those rules leave it. Failing every audit on a doubt was the other option, but that would fail sound archives that are already released.
 
-**Cost.** Such a bucket is asked about each file before it is refused. SeaweedFS rounds a lifetime of over 255 days down, which the audit's day does not allow for, so within that margin the audit only warns.
+**Cost.** Such a bucket is asked about each file before it is refused. The arithmetic for SeaweedFS's rounded lifetimes is needed again.
 
 **Test.** `OtherStoresTest.theRulesThatSeaweedFsMayHaveHadHideNoneThatItShows` and `anUnknownRuleHidesNoKnownOne`.

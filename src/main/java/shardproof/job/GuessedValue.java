@@ -33,7 +33,8 @@ public final class GuessedValue {
 
     /** Whether an engine may give back another text than the folder holds. */
     public static boolean mayChange(String text) {
-        return !of(text).equals(text) || (text.length() <= MAX_LENGTH && (ODD_LITERAL.matcher(text).matches() || isRounded(text)));
+        return !of(text).equals(text)
+                || (text.length() <= MAX_LENGTH && (ODD_LITERAL.matcher(text).matches() || isRounded(text)));
     }
 
     private static boolean isRounded(String text) {

@@ -392,8 +392,7 @@ public final class RowScanner implements AutoCloseable {
     }
 
     private void checkGuess(String column, String text) {
-        if (GuessedValue.mayChange(text)
-                && !job.archiveSettings().assume().contains(Assumption.TYPED_FOLDERS)) {
+        if (GuessedValue.mayChange(text) && !job.archiveSettings().assume().contains(Assumption.TYPED_FOLDERS)) {
             misreadFolder = FileFault.of(
                             Code.READ_BACK,
                             "only a folder holds its text, which query engines change if they guess its type, as 007 to 7. If a catalog or a schema gives all readers that type, write `assume: [%s]` under archive",

@@ -1,8 +1,8 @@
 package shardproof.store;
 
+import java.io.IOException;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
-import java.io.IOException;
 
 /** The store answers, but does not tell whether it will delete a file. The message says what the operator can do. */
 public final class UnknownExpiryException extends IOException {

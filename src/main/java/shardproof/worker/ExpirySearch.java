@@ -27,12 +27,12 @@ import shardproof.store.Retention;
 import shardproof.store.Store;
 import shardproof.store.StoreAccessException;
 import shardproof.store.StoredFile;
+import shardproof.store.UnknownExpiryException;
 import shardproof.store.WorkerFaultException;
 import shardproof.task.ProbeResult;
 import shardproof.task.ProbeTask;
 import shardproof.task.Result;
 import shardproof.workstore.EvidenceStore;
-import shardproof.store.UnknownExpiryException;
 import shardproof.workstore.ReadAhead;
 
 /**

@@ -3,6 +3,7 @@ package shardproof.worker;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
@@ -19,9 +20,8 @@ import shardproof.reconcile.LeftOutRows;
 import shardproof.reconcile.Summary;
 import shardproof.scan.RowScanner;
 import shardproof.store.StoreAccessException;
-import java.util.Optional;
-import shardproof.workstore.ReadAhead;
 import shardproof.store.StoredFile;
+import shardproof.workstore.ReadAhead;
 
 /** Reads the files of one scan, each whole, into its summary and key index. It parses only confirmed bytes. */
 final class FileScans {
@@ -92,8 +92,10 @@ final class FileScans {
                     .forEach(
                             List.copyOf(toExamine.entrySet()),
                             each -> splits.get(each.getKey()).file().size(),
-                            each -> Optional.ofNullable(examine(splits.get(each.getKey()).file(), each.getValue())),
-                            (each, fault) -> done[each.getKey()] = withoutRows(splits.get(each.getKey()), fault.orElse(null)));
+                            each -> Optional.ofNullable(
+                                    examine(splits.get(each.getKey()).file(), each.getValue())),
+                            (each, fault) ->
+                                    done[each.getKey()] = withoutRows(splits.get(each.getKey()), fault.orElse(null)));
         }
         try (FileParser parser = new FileParser(context, null)) {
             reader.forEachConfirmed(

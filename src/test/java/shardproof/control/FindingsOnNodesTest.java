@@ -6,6 +6,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -17,10 +19,8 @@ import shardproof.api.Request;
 import shardproof.api.UnavailableException;
 import shardproof.common.Code;
 import shardproof.control.WatchedStore.Moment;
-import shardproof.store.Place;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import shardproof.reconcile.Verdict;
+import shardproof.store.Place;
 import shardproof.workstore.MemoryStore;
 
 /** A bad read stops the gate, whatever becomes of the task that made it. */
@@ -113,7 +113,9 @@ class FindingsOnNodesTest extends OnNodes {
         var run = site.start(false, false);
         Site.await(() -> !sent.isEmpty());
 
-        assertThat(site.call(sent.element())).as("the worker polls only once this is answered").isNotNull();
+        assertThat(site.call(sent.element()))
+                .as("the worker polls only once this is answered")
+                .isNotNull();
         site.finish(run);
         assertThat(site.status().doubt()).isNull();
         sound.behave();

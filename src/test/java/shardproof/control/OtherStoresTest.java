@@ -8,12 +8,16 @@ import static shardproof.reconcile.Verdict.REFUSED;
 import static shardproof.reconcile.Verdict.VERIFIED;
 
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
@@ -32,10 +36,6 @@ import shardproof.store.FaultyProxy;
 import shardproof.store.S3Server;
 import shardproof.store.Store;
 import shardproof.store.Stores;
-import java.time.Duration;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicBoolean;
-import com.google.common.util.concurrent.Uninterruptibles;
 import shardproof.store.s3.BucketAdmin;
 
 /** Jobs on real servers that hide and expire files without a sign, and so need a count or the operator's word. */
@@ -235,10 +235,12 @@ class OtherStoresTest extends OnSite {
             return server.ask(request);
         });
         for (String name : List.of(".a.crc", ".b.crc", ".c.crc")) {
-            direct.write(bucket + "source/shard=0/" + name, MemorySegment.ofArray(new byte[12]), Store.Durability.SYNCED);
+            direct.write(
+                    bucket + "source/shard=0/" + name, MemorySegment.ofArray(new byte[12]), Store.Durability.SYNCED);
         }
 
-        assertThat(verdicts(site.verifyAs(job(counts(0), "assume: separate-copy")))).containsOnly(VERIFIED);
+        assertThat(verdicts(site.verifyAs(job(counts(0), "assume: separate-copy"))))
+                .containsOnly(VERIFIED);
         assertThat(asked.getCount()).isZero();
         assertThat(waitedAlone).isFalse();
     }

@@ -80,12 +80,7 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
             }
         }
         return new TableFile(
-                table.id(),
-                schema.binding().with(fields),
-                records,
-                DeletedRows.encode(deleted),
-                claims,
-                flaws);
+                table.id(), schema.binding().with(fields), records, DeletedRows.encode(deleted), claims, flaws);
     }
 
     /** A partition's column takes no default, although its files lack it. */
@@ -153,7 +148,9 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
         }
         // The rows are held to this count, so then there is no value that a bound could hide.
         boolean onlyNulls = records != null && records.equals(count(statistics.nulls()));
-        if (field.type() == ColumnType.FLOAT && !onlyNulls && (isNoNumber(statistics.least()) || isNoNumber(statistics.most()))) {
+        if (field.type() == ColumnType.FLOAT
+                && !onlyNulls
+                && (isNoNumber(statistics.least()) || isNoNumber(statistics.most()))) {
             flaws.add(new TableFile.Flaw(names.getFirst(), Misreading.BOUND_IS_NO_NUMBER));
         }
         FieldClaim claim = new FieldClaim(

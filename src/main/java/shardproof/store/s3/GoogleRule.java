@@ -1,6 +1,7 @@
 package shardproof.store.s3;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -12,7 +13,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import com.google.common.collect.Streams;
 import org.jspecify.annotations.Nullable;
 
 /**

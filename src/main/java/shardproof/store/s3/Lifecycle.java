@@ -23,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  * @param noncurrentAges by a rule's id, how long it keeps old versions
  * @param doubt why the bucket may delete objects sooner than these rules say
  */
-record Lifecycle(List<LifecycleRule> rules, Set<String> harmless, Map<String, Duration> noncurrentAges, @Nullable String doubt) {
+record Lifecycle(
+        List<LifecycleRule> rules,
+        Set<String> harmless,
+        Map<String, Duration> noncurrentAges,
+        @Nullable String doubt) {
     static final Lifecycle NONE = new Lifecycle(List.of(), Set.of(), Map.of(), null);
 
     /** Reads an answer to GetBucketLifecycleConfiguration. */
@@ -37,7 +41,8 @@ record Lifecycle(List<LifecycleRule> rules, Set<String> harmless, Map<String, Du
         Set<String> harmful = new HashSet<>();
         Map<String, Duration> noncurrentAges = new HashMap<>();
         List<String> unknown = new ArrayList<>(
-                root.childrenBesides(Set.of("Rule", "TransitionDefaultMinimumObjectSize", "ExpiryUpdatedAt")).toList());
+                root.childrenBesides(Set.of("Rule", "TransitionDefaultMinimumObjectSize", "ExpiryUpdatedAt"))
+                        .toList());
         try {
             for (XmlElement rule : root.all("Rule").toList()) {
                 boolean googles = rule.text("Action").isPresent();
@@ -61,10 +66,6 @@ record Lifecycle(List<LifecycleRule> rules, Set<String> harmless, Map<String, Du
                 : "has a lifecycle rule of an unknown form (" + unknown.getFirst()
                         + "), which may delete any file. Remove or disable that rule";
         return new Lifecycle(rules, harmless, noncurrentAges, doubt);
-    }
-
-    Lifecycle withDoubt(String other) {
-        return new Lifecycle(rules, harmless, noncurrentAges, other);
     }
 
     boolean mayCover(String key, long size) {

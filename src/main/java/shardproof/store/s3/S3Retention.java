@@ -34,10 +34,7 @@ final class S3Retention implements Retention {
             return client.retries(bucket).run(() -> {
                 XmlElement answer = XmlElement.parse(client.send(request, null).body());
                 Lifecycle shown = Lifecycle.parse(answer);
-                // SeaweedFS stamps a lifetime on each file for good, and no request shows which rules a bucket has had.
-                return client.vendor(bucket) == Vendor.SEAWEEDFS
-                        ? shown.withDoubt("has or had a lifecycle rule, and SeaweedFS goes on deleting files by rules that were replaced or removed. Copy the archive to a bucket that never had one")
-                        : shown;
+                return client.vendor(bucket) == Vendor.SEAWEEDFS ? SeaweedFsLifetimes.of(shown) : shown;
             });
         } catch (NoSuchFileException e) {
             return Lifecycle.NONE;
@@ -85,7 +82,10 @@ final class S3Retention implements Retention {
     @Override
     public boolean mayDeleteIn(String folder) throws IOException {
         String prefix = S3Path.parse(folder).key();
-        return !amazon || lifecycle == null || lifecycle.doubt() != null || lifecycle.rules().stream().anyMatch(rule -> rule.mayCoverAny(prefix));
+        return !amazon
+                || lifecycle == null
+                || lifecycle.doubt() != null
+                || lifecycle.rules().stream().anyMatch(rule -> rule.mayCoverAny(prefix));
     }
 
     private final class Asked implements LifecycleRule.Subject {

@@ -54,7 +54,8 @@ final class S3Versions {
         visitFrom(range.after(), folder, range, visitor);
     }
 
-    private void visitFrom(@Nullable String after, S3Path folder, PathRange range, Consumer<Latest> visitor) throws IOException {
+    private void visitFrom(@Nullable String after, S3Path folder, PathRange range, Consumer<Latest> visitor)
+            throws IOException {
         String upTo = range.upTo();
         Map<String, String> marker = after == null
                 ? Map.of()

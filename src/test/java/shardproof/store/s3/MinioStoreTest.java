@@ -7,24 +7,24 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import shardproof.store.FaultyProxy;
 import shardproof.store.PathRange;
 import shardproof.store.S3Server;
-import shardproof.store.FaultyProxy;
 import shardproof.store.Store;
-import shardproof.store.Stores;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.ArrayList;
 import shardproof.store.StoredFile;
+import shardproof.store.Stores;
 
 @Tag("slow")
 @Tag("tools")
@@ -75,7 +75,8 @@ class MinioStoreTest extends S3Contract {
             List<String> shown = new ArrayList<>();
             watched.listing().visit(folder, range, file -> shown.add(file.path()));
 
-            assertThat(watched.listing().blindSpots(folder, range, shown, _ -> true)).hasSize(1);
+            assertThat(watched.listing().blindSpots(folder, range, shown, _ -> true))
+                    .hasSize(1);
         }
         assertThat(String.join("", versions)).contains("late").doesNotContain("early");
     }

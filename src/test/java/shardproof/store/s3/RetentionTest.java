@@ -182,6 +182,19 @@ class RetentionTest {
         assertThatThrownBy(this::expiry).isInstanceOf(UnknownExpiryException.class);
     }
 
+    @ParameterizedTest
+    @CsvSource({"255, 255", "2555, 2555", "2557, 2550", "9000, 8760"})
+    void seaweedFsRoundsALifetimeDown(int days, int kept) {
+        vendor = "SeaweedFS 30GB 4.18";
+        enable("<Expiration><Days>" + days + "</Days></Expiration>");
+
+        assertThatThrownBy(this::expiry)
+                .isInstanceOfSatisfying(
+                        UnknownExpiryException.class,
+                        unknown ->
+                                assertThat(unknown.atLatest()).isEqualTo(TENTH_DAY.plus(Duration.ofDays(kept - 10L))));
+    }
+
     @Test
     void amazonNeedsNoFurtherRight() throws IOException {
         amazon = true;
