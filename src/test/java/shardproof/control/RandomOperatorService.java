@@ -60,14 +60,27 @@ final class RandomOperatorService implements Api, AutoCloseable {
     private long tasks;
 
     RandomOperatorService(SimulationStore store, String workFolder) {
+        this(store, workFolder, workFolder.hashCode());
+    }
+
+    private RandomOperatorService(SimulationStore store, String workFolder, long seed) {
         this.store = store;
         this.workFolder = workFolder;
-        random = new SplittableRandom(workFolder.hashCode());
+        random = new SplittableRandom(seed);
         coordinator = lead();
     }
 
+    /** A service with the same ledger, on a copy of this one's store. It draws other random ids. */
+    RandomOperatorService cloneOn(SimulationStore copy) {
+        var clone = new RandomOperatorService(copy, workFolder, ~tasks);
+        clone.ticks = ticks;
+        clone.start(backUp(), false);
+        return clone;
+    }
+
+    /** One at a time, since a bundle is uploaded on several threads. */
     @Override
-    public <R> R call(Request<R> request) {
+    public synchronized <R> R call(Request<R> request) {
         return result(callUntil(request, () -> false));
     }
 

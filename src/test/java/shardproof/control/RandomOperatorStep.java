@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import com.google.common.base.Splitter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -161,15 +160,9 @@ record RandomOperatorStep(Action action, int shard, int pick) {
                 .toList();
     }
 
-    /** Reads what a list of steps prints as, without its brackets. */
     static List<RandomOperatorStep> parse(String steps) {
-        return Splitter.on(',')
-                .trimResults()
-                .splitToStream(steps)
-                .map(Splitter.on(' ')::splitToList)
-                .map(words -> new RandomOperatorStep(
-                        Action.valueOf(words.get(0)), Integer.parseInt(words.get(1)), Integer.parseInt(words.get(2))))
-                .toList();
+        return RandomOperatorHunt.parse(
+                steps, (action, shard, pick) -> new RandomOperatorStep(Action.valueOf(action), shard, pick));
     }
 
     @Override

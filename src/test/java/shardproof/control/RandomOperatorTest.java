@@ -1,11 +1,7 @@
 package shardproof.control;
 
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Splitter;
-import com.google.common.base.Throwables;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +22,8 @@ class RandomOperatorTest {
     private static final long FIRST = Long.getLong("operator.first", 0);
     private static final int SEEDS = Integer.getInteger("operator.seeds", LEAST_SEEDS);
     private static final int FAILURES_SHOWN = Integer.getInteger("operator.shown", 3);
+    private static final RandomOperatorHunt<RandomOperatorStep> HUNT =
+            new RandomOperatorHunt<>(RandomOperatorTest.class, RandomOperator::run);
 
     @Test
     void noRowIsLostUnderAnySeed() {
@@ -40,7 +38,7 @@ class RandomOperatorTest {
 
         counts.forEach((what, count) -> System.out.printf("%9d %s%n", count, what));
         assertThat(failing.stream().limit(FAILURES_SHOWN).toList().parallelStream()
-                        .map(RandomOperatorTest::explain))
+                        .map(seed -> HUNT.explain(seed, RandomOperatorStep.draw(seed))))
                 .as("%d of %d seeds fail: %s", failing.size(), 2 * SEEDS, failing)
                 .isEmpty();
         if (SEEDS >= LEAST_SEEDS) {
@@ -190,7 +188,7 @@ class RandomOperatorTest {
     @Test
     void aSeedAlwaysGivesTheSameTrace() {
         for (long seed = -10; seed < 10; seed++) {
-            assertThat(trace(RandomOperatorStep.draw(seed))).isEqualTo(trace(RandomOperatorStep.draw(seed)));
+            assertThat(HUNT.trace(RandomOperatorStep.draw(seed))).isEqualTo(HUNT.trace(RandomOperatorStep.draw(seed)));
         }
     }
 
@@ -201,49 +199,9 @@ class RandomOperatorTest {
         var _ = RandomOperator.run(RandomOperatorStep.parse(System.getProperty("operator.steps")), System.out::println);
     }
 
-    /** Drops every step without which the same invariant still breaks. */
-    static List<RandomOperatorStep> shrink(List<RandomOperatorStep> steps) {
-        String invariant = failure(steps, new HashMap<>());
-        List<RandomOperatorStep> kept = steps;
-        for (int size = -1; size != kept.size(); ) {
-            size = kept.size();
-            for (int index = size - 1; index >= 0; index--) {
-                List<RandomOperatorStep> fewer = new ArrayList<>(kept);
-                fewer.remove(index);
-                kept = invariant.equals(failure(fewer, new HashMap<>())) ? fewer : kept;
-            }
-        }
-        return kept;
-    }
-
     /** The invariant that the steps break, if any. Otherwise what happened is added to {@code counts}. */
-    static @Nullable String failure(List<RandomOperatorStep> steps, Map<String, Long> counts) {
-        try {
-            RandomOperator.run(steps, line -> {}).forEach((what, count) -> counts.merge(what, count, Long::sum));
-            return null;
-        } catch (AssertionError | RuntimeException e) {
-            return Splitter.on(':')
-                    .split(String.valueOf(e.getMessage()))
-                    .iterator()
-                    .next();
-        }
-    }
-
-    static String explain(long seed) {
-        List<RandomOperatorStep> steps = shrink(RandomOperatorStep.draw(seed));
-        return "%nseed %d: mvn test -Dtest=RandomOperatorTest#replay -Doperator.steps='%s'%n%s"
-                .formatted(seed, steps.stream().map(Object::toString).collect(joining(", ")), trace(steps));
-    }
-
-    private static String trace(List<RandomOperatorStep> steps) {
-        List<String> lines = new ArrayList<>();
-        try {
-            var _ = RandomOperator.run(steps, lines::add);
-        } catch (RandomOperatorModel.Violation e) {
-            lines.add(e.getMessage());
-        } catch (AssertionError | RuntimeException e) {
-            lines.add(Throwables.getStackTraceAsString(e));
-        }
-        return String.join("\n", lines);
+    private static @Nullable String failure(List<RandomOperatorStep> steps, Map<String, Long> counts) {
+        return RandomOperatorHunt.failure(() ->
+                RandomOperator.run(steps, line -> {}).forEach((what, count) -> counts.merge(what, count, Long::sum)));
     }
 }

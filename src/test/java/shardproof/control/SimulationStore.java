@@ -58,6 +58,14 @@ final class SimulationStore implements Store {
     @SuppressWarnings("ArrayRecordComponent")
     private record Held(StoredFile file, byte[] bytes) {}
 
+    /** Another store with the same files in the same versions, and without faults. */
+    SimulationStore copy() {
+        var copy = new SimulationStore();
+        copy.files.putAll(files);
+        copy.versions.set(versions.get());
+        return copy;
+    }
+
     /** Returns the new version. Like the three methods below, it bypasses the hook. */
     String put(String path, byte[] bytes) {
         String version = "v" + versions.incrementAndGet();

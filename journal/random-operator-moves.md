@@ -1,0 +1,56 @@
+# An exact oracle for erasures and restores
+
+## The problem
+
+[The random operator](random-operator.md) passed on 0.7.0, in which testers then found many false passes around `erase` and `restore`. Its model gave an accepted tenant up for good,
+admitted any key that was once verified, and asked the service for homes. Above all, it audited only the present archive, so a ledger that also admitted a wrong one went unnoticed.
+
+## The design
+
+| Option | Why it lost or won |
+|---|---|
+| Tighten the existing model | That operator swaps sides, drops columns and misplaces rows. Under such job files the manual does not say which rows are owed, so the model has to be lenient. |
+| Compare the ledger with its bundle, as `RandomRestoresTest` does | Both run the same rules, so they share each mistake. |
+| **A second set of moves, with true job files and an oracle of rows** | Chosen. `RandomOperatorMovesTest` shares the service and the shrinker with the first operator, whose seeds keep their meaning. |
+
+The oracle was written from `erasing.md`, `custody.md` and `auditing.md`, by a model that had not written the rules. For each shard it keeps the required, forbidden and verified rows,
+and for each job its home and open erasures. Of any archive it says that it must fail, that it must pass, or neither.
+
+A seed chooses one of five layouts of jobs and folders, and then 12 moves. Whenever a move has changed a debt, and after each restore, clones of the ledger audit every earlier archive, and the present one
+without each tenant. A third of the clones try the gate first. Other clones edit a default to match changed rows, or release the archive into one that expires sooner. Signed counts, rows left to erase, repeats and the history are checked too.
+
+The oracle reads one fact from the service, which is whether a job holds an erasure. The manual leaves the moment of closing open, so the oracle checks only its bounds:
+not before the job had no selected row left, and no later than a round of passed audits with no change in between.
+
+## Each move fails on 0.7.0
+
+These ran against that release, with only `--jobs` taken out. They are among the cases of `whatFailedInVersion070StaysFixed`.
+
+| Move | Steps | What 0.7.0 does |
+|---|---|---|
+| Put back an earlier archive | `TOP_UP 2 1, TOP_UP 2 1, ERASE 0 1` | It passes erased rows. |
+| Mend a loss and accept again | `ACCEPT 0 1, TOP_UP 2 6, MEND 0 1` | It passes a loss. |
+| Roll back and restore | `ERASE 0 13, WITHDRAW 0 0, ROLL_BACK 1 1` | It passes a loss. |
+| Repeat an erasure | `ERASE 0 1, SHELVE 0 0` | It does not answer with the first act. |
+| Vary units, defaults and lifetimes | `START 1 1, ERASE 0 6`, `DEFAULT 0 0, LOOK 0 2` and `START 0 1, LIFETIME 0 0` | It signs a wrong count, passes changed rows, and lets the last lasting copy go. |
+| Erase under a migrated job's file | `MIGRATE 0 8, ACCEPT 0 21` | It signs an acceptance at the old path. |
+
+## What it found in the new rules
+
+The worst find passed the loss of released rows: an acceptance during an open erasure left the earlier remainder valid. That and the other fixed finds are the cases of `whatTheHuntFoundStaysFixed`.
+Each open one is a `@KnownBug` test of the same class, under an oracle that tolerates nothing.
+
+Some open bugs are so frequent that they would hide all others, so random sequences go on past those in `RandomOperatorIssue`, and the test prints how often it met each.
+The rarer ones are not tolerated, so a long run still fails on some seeds. Remove an entry of that list together with its bug.
+
+## Where the oracle was wrong
+
+- It expected an erasure to close job by job. It closes when the last job has finished, and a further act can call for another round of audits.
+- It expected the gate to pass a sound shard whatever the other obligations. A job with other units or names needs those proved at their homes.
+- It expected a finished erasure to follow a migration at once. It may follow later, or not at all.
+- It expected a repeated `erase` to return an erasure that this very command had closed.
+
+## Limits
+
+The moves have no `retire`, waiver, `forget`, shard map, race or kill. Bundles are written and restored by the real code, but not unsealed, since sealing alone takes a fifth of the time.
+Clones take about three fifths.

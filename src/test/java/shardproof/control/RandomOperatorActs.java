@@ -1,0 +1,238 @@
+package shardproof.control;
+
+import static java.util.stream.Collectors.toSet;
+import static shardproof.control.RandomOperatorArchive.SHARDS;
+import static shardproof.control.RandomOperatorModel.require;
+
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import shardproof.api.Event;
+import shardproof.api.Reply;
+import shardproof.api.Request;
+import shardproof.certificate.ActRecord;
+import shardproof.control.RandomOperatorArchive.Item;
+import shardproof.control.RandomOperatorOracle.Erasure;
+
+/** Erases, accepts and withdraws on a {@link RandomOperatorSite}, and holds each signed record to the oracle. */
+final class RandomOperatorActs {
+    static final String SOUND_ACT = "a sound act is recorded";
+    static final String OLD_PATH = "erase refuses the path of an archive that was released into another";
+    static final String AFTER_LOSS = "erase refuses an archive that has lost owed rows";
+    static final String COUNT = "an erasure signs the number of rows that it selects";
+    static final String REPEAT = "a repeated act is the same act";
+    static final String WITHDRAWAL = "just an erasure that is open for all its jobs can be withdrawn";
+    static final String HISTORY = "each act appears in the history";
+
+    private final RandomOperatorSite site;
+    private final RandomOperatorOracle oracle;
+    private final String sender;
+    private final List<Done> done = new ArrayList<>();
+    private int requests;
+
+    private record Done(Request<Reply.Acted> request, ActRecord act, RandomOperatorService service) {}
+
+    /** {@code sender} keeps the keys of these requests apart from others. */
+    RandomOperatorActs(RandomOperatorSite site, String sender) {
+        this.site = site;
+        this.sender = sender;
+        oracle = site.oracle;
+    }
+
+    /** Announces an erasure for the jobs of one folder, or for all. Only months in other folders have to be left out by name. */
+    boolean erase(RandomOperatorJobFile job, RandomOperatorChoice choice, boolean allJobs) {
+        List<RandomOperatorJobFile> covered = allJobs ? List.copyOf(site.jobs.values()) : site.sharing(job);
+        Set<String> names = covered.stream().map(RandomOperatorJobFile::name).collect(toSet());
+        var request = new Request.Erase(job.job(), reason(), choice.selection(), false, List.of(), false, Map.of());
+        boolean named = site.sharing(job).size() < site.jobs.size() && (allJobs || job.ranged());
+        site.log.accept("erase: " + job.name() + " " + choice + (named ? " " + names : ""));
+        Optional<ActRecord> act =
+                send(named ? request.withJobs(names.stream().sorted().toList()) : request);
+        require(act.isEmpty() || !site.isMigrated(job), OLD_PATH, "%s", act);
+        List<Erasure> others = covered.stream()
+                .flatMap(each -> oracle.open(each.name()).stream())
+                .toList();
+        if (act.isEmpty()) {
+            require(
+                    site.isMigrated(job)
+                            || others.stream().anyMatch(other -> other.valuesLost)
+                            || !covered.stream().allMatch(site::mustPassAudit)
+                            || names.stream().anyMatch(oracle::excuses),
+                    SOUND_ACT,
+                    "%s",
+                    choice);
+            site.noteClosures();
+            return false;
+        }
+        covered.forEach(each -> requireNoLoss(each, choice));
+        site.noteClosures();
+        List<Erasure> twins =
+                others.stream().filter(other -> other.choice.equals(choice)).toList();
+        if (twins.stream().noneMatch(twin -> twin.id.equals(act.get().id()))) {
+            require(
+                    twins.stream()
+                            .noneMatch(twin -> twin.openFor.equals(names)
+                                    && twin.closedFor.isEmpty()
+                                    && !twin.valuesLost
+                                    && isUnder(twin, job)),
+                    REPEAT,
+                    "%s is open already",
+                    choice);
+            var erasure = new Erasure(act.get().id(), choice, names);
+            erasure.overlapped = !others.isEmpty();
+            erasure.lingers = covered.stream().anyMatch(each -> hasUnowed(each, choice));
+            requireCount(act.get(), choice, covered, others);
+            names.forEach(oracle::overlap);
+            oracle.erasures.add(erasure);
+        }
+        site.noteClosures();
+        return true;
+    }
+
+    /** Runs {@code erase --gone} for a tenant, or for its whole shard. */
+    boolean accept(RandomOperatorJobFile job, int tenant, boolean wholeShard) {
+        int shard = tenant % SHARDS.size();
+        var choice = new RandomOperatorChoice(tenant, false, false);
+        RandomOperatorDebt debt = oracle.debts(job.name()).get(shard);
+        Set<Item> rows = site.archive(job).shard(shard);
+        site.log.accept("erase --gone: " + job.name() + (wholeShard ? " shard " + shard : " tenant " + tenant));
+        Optional<ActRecord> act = send(new Request.Erase(
+                job.job(),
+                reason(),
+                wholeShard ? null : choice.selection(),
+                true,
+                wholeShard ? List.of(shard) : List.of(),
+                false,
+                Map.of()));
+        require(act.isEmpty() || !site.isMigrated(job), OLD_PATH, "%s", act);
+        if (act.isEmpty()) {
+            require(
+                    !wholeShard
+                            || site.isMigrated(job)
+                            || oracle.open(job.name()).stream().anyMatch(erasure -> erasure.valuesLost)
+                            || debt.objection(rows, oracle.selected(job.name()), oracle::tolerates) == null,
+                    SOUND_ACT,
+                    "%s",
+                    debt);
+        } else if (debt.owes) {
+            Set<Item> before = debt.required;
+            debt.accepted(wholeShard ? _ -> true : choice::selects, rows);
+            boolean idle = act.get().obligations().isEmpty();
+            if (wholeShard && !idle) {
+                debt.refusedBy.clear();
+            }
+            for (Item row : Sets.difference(debt.required, before)) {
+                if (idle || site.waiting(job, shard).contains(row.original())) {
+                    debt.unguarded.add(row);
+                    debt.refusedBy.add(RandomOperatorIssue.ACCEPTED_ROWS_UNOWED);
+                }
+            }
+            oracle.overlap(job.name());
+        }
+        site.noteClosures();
+        return act.isPresent();
+    }
+
+    void withdraw(Erasure erasure) {
+        site.log.accept("withdraw: " + erasure.id);
+        Optional<ActRecord> act = send(new Request.Withdraw(null, List.of(), List.of(erasure.id), reason(), false));
+        require(act.isPresent() == erasure.closedFor.isEmpty(), WITHDRAWAL, "closed for %s", erasure.closedFor);
+        if (act.isPresent()) {
+            oracle.withdraw(erasure);
+        }
+        site.noteClosures();
+    }
+
+    /** Sends an earlier request again under its key, as after a lost answer. The oracle's debts stay as they are. */
+    void repeat(int pick) {
+        List<Done> here = done.stream()
+                .filter(each -> each.service().equals(site.service))
+                .toList();
+        if (!here.isEmpty()) {
+            Done first = here.get(pick % here.size());
+            Optional<Reply.Acted> again = site.ask(first.request());
+            require(
+                    again.map(Reply.Acted::act).equals(Optional.of(first.act())),
+                    REPEAT,
+                    "%s, and then %s",
+                    first.act(),
+                    again);
+            site.log.accept("act repeated: " + first.act().id());
+        }
+    }
+
+    void requireHistory() {
+        for (String job : site.jobs.keySet()) {
+            List<Event> events =
+                    site.service.call(new Request.History(job, null)).events();
+            for (Done each : done) {
+                require(
+                        !each.act().job().equals(job)
+                                || events.stream()
+                                        .anyMatch(event -> Objects.toString(event.cause())
+                                                .contains(each.act().reason())),
+                        HISTORY,
+                        "%s is not among %s",
+                        each.act(),
+                        events);
+            }
+        }
+    }
+
+    private void requireNoLoss(RandomOperatorJobFile job, RandomOperatorChoice choice) {
+        for (int shard : SHARDS) {
+            var issue = RandomOperatorIssue.ERASURE_MISSES_MOVED_SHARD;
+            RandomOperatorDebt debt = oracle.debts(job.name()).get(shard);
+            require(
+                    !site.hasLoss(job, shard)
+                            || (debt.refusedBy.contains(issue) && oracle.tolerates(issue))
+                            || (debt.required.stream().noneMatch(choice::selects)
+                                    && oracle.tolerates(RandomOperatorIssue.ERASURE_IGNORES_OTHER_SHARDS)),
+                    AFTER_LOSS,
+                    "%s, %s",
+                    job.name(),
+                    debt);
+        }
+    }
+
+    private boolean isUnder(Erasure erasure, RandomOperatorJobFile job) {
+        return done.stream()
+                .map(Done::act)
+                .anyMatch(act -> act.id().equals(erasure.id) && act.job().equals(job.name()));
+    }
+
+    /** The manual does not say whether a row counts that is redacted already, or that another open erasure selects. */
+    private void requireCount(
+            ActRecord act, RandomOperatorChoice choice, List<RandomOperatorJobFile> covered, List<Erasure> others) {
+        long most = site.count(covered, choice::selects);
+        long least = site.count(
+                covered, row -> choice.changes(row) && others.stream().noneMatch(other -> other.choice.selects(row)));
+        require(least <= act.rows() && act.rows() <= most, COUNT, "%d to %d, not %s", least, most, act);
+    }
+
+    private boolean hasUnowed(RandomOperatorJobFile job, RandomOperatorChoice choice) {
+        return site.archive(job).rows(choice::selects).stream()
+                .anyMatch(row ->
+                        !oracle.debts(job.name()).get(row.shard()).required.contains(row));
+    }
+
+    private String reason() {
+        return "(reason " + ++requests + ")";
+    }
+
+    private Optional<ActRecord> send(Request<Reply.Acted> request) {
+        var named = new Request.Named<>(sender + requests, request);
+        Optional<Reply.Acted> reply = site.ask(named);
+        reply.ifPresent(it -> site.log.accept(
+                it.act() == null ? "act " + it.code() + ": " + it.refusal() : "act signed: " + it.act()));
+        Optional<ActRecord> act = reply.map(Reply.Acted::act);
+        // A request that is answered with an open erasure has no act of its own.
+        act.filter(it -> done.stream().noneMatch(each -> each.act().equals(it)))
+                .ifPresent(it -> done.add(new Done(named, it, site.service)));
+        return act;
+    }
+}

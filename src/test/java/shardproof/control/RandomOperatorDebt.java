@@ -1,0 +1,174 @@
+package shardproof.control;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Sets;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import shardproof.control.RandomOperatorArchive.Item;
+
+/** What the manual says that one shard of one job owes. It knows rows, and nothing of digests. */
+final class RandomOperatorDebt {
+    static final String LOSS = "the loss of an owed row never passes";
+    static final String RETURN = "an erased row that is back never passes";
+    static final String GAIN = "a released shard never passes with a row that nobody verified";
+
+    /** The rows that have passed the gate or were accepted, less those of closed erasures. */
+    Set<Item> required = Set.of();
+
+    /** The rows of closed erasures. */
+    Set<Item> forbidden = Set.of();
+
+    /** The rows that any verdict or acceptance has covered. */
+    Set<Item> known = Set.of();
+
+    /** The rows of a standing verdict that has not passed the gate. */
+    Set<Item> verified = Set.of();
+
+    /** Such rows that a closed erasure has selected. Nobody owed them, and the manual does not say whether they may return. */
+    private Set<Item> erasedLate = Set.of();
+
+    boolean owes;
+    boolean released;
+    boolean owesPriority;
+    boolean defaultFixed;
+    int keptUntil;
+
+    /** Whether the shard is unaccounted for since a restore. */
+    boolean blank;
+
+    /** The open bugs by which a sound archive may be refused, until the whole shard is accepted. */
+    final Set<RandomOperatorIssue> refusedBy = EnumSet.noneOf(RandomOperatorIssue.class);
+
+    /** The required rows to which {@link RandomOperatorIssue#ACCEPTED_ROWS_UNOWED} applies. */
+    final Set<Item> unguarded = new HashSet<>();
+
+    private final Set<Set<Item>> owedBefore = new HashSet<>();
+
+    RandomOperatorDebt copy() {
+        var copy = new RandomOperatorDebt();
+        copy.required = required;
+        copy.forbidden = forbidden;
+        copy.known = known;
+        copy.verified = verified;
+        copy.erasedLate = erasedLate;
+        copy.owes = owes;
+        copy.released = released;
+        copy.owesPriority = owesPriority;
+        copy.defaultFixed = defaultFixed;
+        copy.keptUntil = keptUntil;
+        copy.blank = blank;
+        copy.refusedBy.addAll(refusedBy);
+        copy.unguarded.addAll(unguarded);
+        copy.owedBefore.addAll(owedBefore);
+        return copy;
+    }
+
+    /** The promise that a pass of these rows would break, if any. */
+    @Nullable
+    String objection(Set<Item> archive, List<RandomOperatorChoice> open, Predicate<RandomOperatorIssue> tolerance) {
+
+        Set<Item> left = after(open, archive);
+
+        Set<Item> settled = Sets.intersection(archive, left);
+        // A shard with only a certificate or check may gain rows, so it has to fail only if it is exactly as it was
+        // before.
+        if (!Collections.disjoint(settled, forbidden)
+                && (released
+                        || (owedBefore.contains(archive)
+                                && !tolerance.test(RandomOperatorIssue.UNRELEASED_SHARD_TAKES_ROWS_BACK)))) {
+            return RETURN;
+        }
+        // A redacted row whose original is back has been judged above.
+        if (required.stream()
+                .filter(row -> !left.containsAll(after(open, Set.of(row))))
+                .filter(row -> !(forbidden.contains(row.original()) && archive.contains(row.original())))
+                .anyMatch(
+                        row -> !unguarded.contains(row) || !tolerance.test(RandomOperatorIssue.ACCEPTED_ROWS_UNOWED))) {
+            return LOSS;
+        }
+        return released && !after(open, known).containsAll(left) ? GAIN : null;
+    }
+
+    /** Whether the archive holds just the owed rows and some late ones, less any that open erasures select. */
+    boolean isSound(Set<Item> archive, Set<Item> late, List<RandomOperatorChoice> open) {
+        Set<Item> expected = Sets.union(required, late);
+        List<RandomOperatorChoice> redactions =
+                open.stream().filter(RandomOperatorChoice::redacts).toList();
+        return Collections.disjoint(archive, forbidden)
+                && after(open, archive).equals(after(open, expected))
+                && Sets.union(expected, after(redactions, expected)).containsAll(archive);
+    }
+
+    /** A verdict has compared a source, of which these rows have not passed the gate. */
+    void compared(Set<Item> rows) {
+        verified = Sets.difference(rows, erasedLate).immutableCopy();
+        admit(rows);
+        blank = false;
+        refusedBy.remove(RandomOperatorIssue.ERASURE_MISSES_MOVED_SHARD);
+    }
+
+    void gated(Set<Item> rows, boolean release, RandomOperatorJobFile job) {
+        required = Sets.union(required, Sets.difference(rows, forbidden)).immutableCopy();
+        verified = Set.of();
+
+        unguarded.removeAll(rows);
+        owes = true;
+        released |= release;
+        keptUntil = Math.max(keptUntil, job.keptUntil());
+        owesPriority |= job.priority() != null;
+    }
+
+    void accepted(Predicate<Item> scope, Set<Item> archive) {
+        Set<Item> present = Sets.filter(archive, scope::test);
+        required = Sets.union(Sets.filter(required, row -> !scope.test(row)), present)
+                .immutableCopy();
+        verified = Set.copyOf(Sets.filter(verified, row -> !scope.test(row)));
+        admit(present);
+        if (!verified.isEmpty()) {
+            refusedBy.add(RandomOperatorIssue.ACCEPTANCE_FORGETS_TOP_UP);
+        }
+    }
+
+    void erased(RandomOperatorChoice choice) {
+        owedBefore.add(required);
+        unguarded.addAll(after(List.of(choice), unguarded));
+        erasedLate =
+                Sets.union(erasedLate, Sets.filter(verified, choice::changes)).immutableCopy();
+        forbidden =
+                Sets.union(forbidden, Sets.filter(required, choice::changes)).immutableCopy();
+        required = after(List.of(choice), required);
+        verified = after(List.of(choice), verified);
+        know(after(List.of(choice), known));
+        forbidden = Sets.difference(forbidden, required).immutableCopy();
+    }
+
+    void know(Set<Item> rows) {
+        known = Sets.union(known, rows).immutableCopy();
+    }
+
+    private void admit(Set<Item> rows) {
+        know(rows);
+        forbidden = Sets.difference(forbidden, rows).immutableCopy();
+    }
+
+    /** What is left once some erasures are carried out. */
+    static Set<Item> after(List<RandomOperatorChoice> erasures, Set<Item> rows) {
+        Stream<Item> left = rows.stream();
+        for (RandomOperatorChoice erasure : erasures) {
+            left = left.flatMap(erasure::leaves);
+        }
+        return left.collect(toSet());
+    }
+
+    @Override
+    public String toString() {
+        return "required " + required + ", forbidden " + forbidden + ", verified " + verified;
+    }
+}

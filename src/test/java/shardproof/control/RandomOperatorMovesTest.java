@@ -1,0 +1,248 @@
+package shardproof.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import shardproof.common.KnownBug;
+
+/** {@code -Dmoves.seeds=N} and {@code -Dmoves.first=N} choose other seeds. */
+@Tag("slow")
+class RandomOperatorMovesTest {
+    private static final int LEAST_SEEDS = 100;
+    private static final long FIRST = Long.getLong("moves.first", 0);
+    private static final int SEEDS = Integer.getInteger("moves.seeds", LEAST_SEEDS);
+    private static final RandomOperatorHunt<RandomOperatorMove> HUNT = hunt(false);
+    private static final RandomOperatorHunt<RandomOperatorMove> STRICT = hunt(true);
+
+    @Test
+    void noActFreesAnotherRowUnderAnySeed() {
+        Map<String, Long> counts = new ConcurrentSkipListMap<>();
+        Consumer<String> count = line -> counts.merge(RandomOperatorHunt.topic(line), 1L, Long::sum);
+
+        List<Long> failing = LongStream.range(FIRST, FIRST + SEEDS)
+                .parallel()
+                .filter(seed ->
+                        RandomOperatorHunt.failure(() -> HUNT.play().accept(RandomOperatorMove.draw(seed), count))
+                                != null)
+                .boxed()
+                .toList();
+
+        counts.forEach((what, times) -> System.out.printf("%9d %s%n", times, what));
+        assertThat(failing.stream().limit(3).map(seed -> HUNT.explain(seed, RandomOperatorMove.draw(seed))))
+                .as("%d of %d seeds fail: %s", failing.size(), SEEDS, failing)
+                .isEmpty();
+        if (SEEDS >= LEAST_SEEDS) {
+            assertThat(counts)
+                    .containsKeys(
+                            "act signed",
+                            "act repeated",
+                            "withdraw",
+                            "erase --gone",
+                            "erasure closed",
+                            "rolled back",
+                            "ledger lost",
+                            "migrated");
+        }
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+            an earlier verdict's archive comes back | TOP_UP 2 1, TOP_UP 2 1, ERASE 0 1
+            erased rows return to a checked shard | START 0 3, ERASE 0 1
+            a loss is mended after a released top-up | ACCEPT 0 1, TOP_UP 2 6, MEND 0 1
+            a loss is accepted beside an unreleased top-up | TOP_UP 0 1, ACCEPT 0 7, LOOK 0 0
+            a ledger from before a mending gets the latest bundle | ACCEPT 0 1, MEND 0 1, ROLL_BACK 1 0
+            a ledger from before a withdrawal audits first | ERASE 0 13, WITHDRAW 0 0, ROLL_BACK 1 1
+            a new ledger gets two bundles | ERASE 0 1, ERASE 2 1, ROLL_BACK 0 14
+            a new ledger lists restored acts | ERASE 0 1, ROLL_BACK 0 9
+            two ledgers erase in one shard | ERASE 0 1, FORK 2 1
+            an open erasure is repeated | ERASE 0 0, ERASE 0 0
+            a shelved erasure is repeated | ERASE 0 1, SHELVE 0 0
+            an archive changes its unit during an erasure | ERASE 0 6, REWRITE 0 5
+            two jobs of one folder have different units | START 1 1, ERASE 0 6
+            a default is edited | DEFAULT 0 0, LOOK 0 2
+            a lifetime is extended and shortened again | START 0 1, LIFETIME 0 0
+            a loss is accepted under a migrated job's file | MIGRATE 0 8, ACCEPT 0 21
+            an erasure is announced under that file | MIGRATE 0 8, ERASE 0 0
+            """)
+    void whatFailedInVersion070StaysFixed(String name, String moves) {
+        assertThat(failure(moves)).as(name).isNull();
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @Execution(CONCURRENT)
+    @CsvSource(delimiter = '|', textBlock = """
+            an acceptance during an erasure leaves restored rows unowed | ACCEPT 4 68, ERASE 4 74, MEND 4 67
+            an acceptance leaves a checked shard's restored rows unowed | START 3 28, ERASE 0 51, CARRY_OUT 2 9, GATE 0 100, ERASE 10 76, MEND 2 104
+            a second check readmits erased rows | START 0 8, ERASE 0 1
+            an export with a late row readmits erased rows | START 7 20, TOP_UP 3 10, TOP_UP 0 57, ERASE 4 92
+            a redaction without its values closes before it is begun | ERASE 0 24, ERASE 0 56, ROLL_BACK 10 109
+            an accepted archive fails once an added column is removed | DEFAULT 8 104, ACCEPT 1 34, DEFAULT 0 12
+            a named, migrated job is read at its old path | START 7 15, MIGRATE 0 21, ERASE 0 110
+            a late row counts twice for a migrated job and its migration | START 7 102, MIGRATE 2 8, TOP_UP 0 42, ERASE 4 38
+            naming jobs lets an erasure use a migrated archive's old path | START 3 83, MIGRATE 3 38, ERASE 0 43
+            a closing erasure outdates another shard's top-up | START 7 109, TOP_UP 6 105, ERASE 5 97, ERASE 6 18, ERASE 4 15
+            a migration into other units is refused after an acceptance | ACCEPT 1 47, MIGRATE 4 63
+            a migration is refused after top-ups and a change of units | TOP_UP 4 86, TOP_UP 4 62, REWRITE 2 93, MIGRATE 6 44
+            a withdrawal after an acceptance and a rewrite fails the audit | TOP_UP 2 53, ACCEPT 0 27, ERASE 1 42, REWRITE 4 114, WITHDRAW 2 45
+            redacted values return to a checked shard after an earlier erasure | START 0 63, ERASE 5 2, ERASE 0 49
+            redacted values return to a certified shard after an acceptance | START 6 109, ACCEPT 0 48, ERASE 10 79
+            erased rows return to a certified shard whose job has gained a column | START 1 109, ERASE 2 20, DEFAULT 5 30
+            erased rows return to a checked shard after migrations | START 3 113, MIGRATE 0 112, ERASE 0 41, MIGRATE 0 21, ERASE 10 50
+            a certified shard fails after it was mended and accepted during an erasure | START 1 4, ERASE 2 42, ACCEPT 0 49, MEND 8 27
+            a certified tenant fails after it was mended and accepted during an erasure | START 2 44, ERASE 4 30, ACCEPT 4 17, MEND 4 89
+            a certified shard fails on a verified late row that an open erasure selects | START 3 114, ERASE 2 73, TOP_UP 2 9
+            an audit reads the old path after an added column, a move and a migration | TOP_UP 8 23, DEFAULT 2 27, REWRITE 2 76, MIGRATE 2 58
+            """)
+    void whatTheHuntFoundStaysFixed(String name, String moves) {
+        assertThat(failure(moves)).as(name).isNull();
+    }
+
+    @Test
+    @KnownBug("an acceptance that finds no loss leaves late rows unowed")
+    void anAcceptanceOwesALateRow() {
+        assertThat(failure("TOP_UP 2 26, MEND 2 69")).isNull();
+    }
+
+    @Test
+    @KnownBug("the base of an accepted top-up passes as the whole shard")
+    void anAcceptedTopUpIsOwed() {
+        assertThat(failure("START 0 101, ACCEPT 8 68, TOP_UP 6 108, MEND 4 18")).isNull();
+    }
+
+    @Test
+    @KnownBug("a later erasure closes one that has lost its values")
+    void anErasureWithoutValuesOutlastsAnother() {
+        assertThat(failure("ERASE 4 93, ROLL_BACK 2 94, ERASE 2 20")).isNull();
+    }
+
+    @Test
+    @KnownBug("an acceptance closes an erasure that has lost its values")
+    void anErasureWithoutValuesOutlastsAnAcceptance() {
+        assertThat(failure("ERASE 4 117, ROLL_BACK 4 24, ACCEPT 0 119")).isNull();
+    }
+
+    @Test
+    @KnownBug("an acceptance forgets another tenant's verified top-up")
+    void aTopUpOutlastsAnAcceptance() {
+        assertThat(failure("TOP_UP 0 67, ACCEPT 2 77")).isNull();
+    }
+
+    @Test
+    @KnownBug("a home stays at an abandoned copy while a redaction is open")
+    void aHomeMovesDuringARedaction() {
+        assertThat(failure("ERASE 0 114, REWRITE 2 67")).isNull();
+    }
+
+    @Test
+    @KnownBug("an overtaken erasure without its values fails the unchanged archive")
+    void anOvertakenErasurePassesWithoutValues() {
+        assertThat(failure("ERASE 0 21, ERASE 10 95, ROLL_BACK 3 19")).isNull();
+    }
+
+    @Test
+    @KnownBug("an erasure is signed despite another job's loss before a move")
+    void aLossStopsAnErasureAfterAMove() {
+        assertThat(failure("START 1 107, LOSE 6 71, REWRITE 8 41, ERASE 10 76")).isNull();
+    }
+
+    @Test
+    @KnownBug("a checked shard cannot be topped up under an added column")
+    void aCheckedShardIsToppedUpUnderAnAddedColumn() {
+        assertThat(failure("START 7 108, DEFAULT 2 112, TOP_UP 0 7")).isNull();
+    }
+
+    @Test
+    @KnownBug("a top-up is refused after an unverified late row was accepted")
+    void aTopUpFollowsAnAcceptedLateRow() {
+        assertThat(failure("TOP_UP 0 112, MEND 2 42, ACCEPT 0 114, TOP_UP 2 71"))
+                .isNull();
+    }
+
+    @Test
+    @KnownBug("a top-up after an acceptance is refused once an added column is removed")
+    void aTopUpOutlastsAnAddedColumn() {
+        assertThat(failure("DEFAULT 3 58, ACCEPT 2 89, TOP_UP 0 18, DEFAULT 0 41"))
+                .isNull();
+    }
+
+    @Test
+    @KnownBug("a home does not follow a move while its top-up is refused")
+    void aRefusedShardMovesItsHome() {
+        assertThat(failure("TOP_UP 8 98, ERASE 8 8, REWRITE 1 14, MIGRATE 10 25"))
+                .isNull();
+    }
+
+    @Test
+    @KnownBug("an erasure is signed despite a loss in another shard")
+    void aLossInAnotherShardStopsAnErasure() {
+        assertThat(failure("LOSE 2 82, ERASE 3 33")).isNull();
+    }
+
+    @Test
+    @KnownBug("accepting one tenant fails the audit on another's checked top-up")
+    void aCheckedTopUpOutlastsAnAcceptance() {
+        assertThat(failure("ERASE 4 65, TOP_UP 2 108, MEND 0 26")).isNull();
+    }
+
+    @Test
+    @KnownBug("accepting one tenant after a withdrawal fails the audit on another's erasure")
+    void aHalfDoneErasureOutlastsAnAcceptance() {
+        assertThat(failure("START 6 38, ERASE 2 108, ERASE 0 11, LOSE 0 87, WITHDRAW 0 55, ACCEPT 6 37"))
+                .isNull();
+    }
+
+    @Test
+    @KnownBug("of two erasures without their values, one closes with the other")
+    void twoErasuresWithoutValuesCloseOneByOne() {
+        assertThat(failure("ERASE 2 60, ERASE 0 81, ROLL_BACK 2 84")).isNull();
+    }
+
+    @Test
+    @KnownBug("an accepted archive fails once a begun erasure is withdrawn")
+    void anOvertakenErasureCanBeWithdrawn() {
+        assertThat(failure("START 7 13, ERASE 4 68, ACCEPT 8 2, WITHDRAW 0 38")).isNull();
+    }
+
+    @Test
+    @KnownBug("erased rows return to a certified shard after an acceptance between two erasures")
+    void overlappingErasuresStayInACertifiedShard() {
+        assertThat(failure("START 7 84, ERASE 0 66, ACCEPT 2 99, ERASE 0 28, REWRITE 1 40"))
+                .isNull();
+    }
+
+    @Test
+    @KnownBug("a certified shard fails after a redaction, a move and a migration")
+    void aCertificateFollowsAMoveAndAMigration() {
+        assertThat(failure("START 3 89, ERASE 8 59, REWRITE 0 67, MIGRATE 0 57"))
+                .isNull();
+    }
+
+    /** Prints all that happens in the steps that a failure names. */
+    @Test
+    @EnabledIfSystemProperty(named = "operator.steps", matches = ".+")
+    void replay() {
+        STRICT.play().accept(RandomOperatorMove.parse(System.getProperty("operator.steps")), System.out::println);
+    }
+
+    private static @Nullable String failure(String moves) {
+        return STRICT.failure(RandomOperatorMove.parse(moves));
+    }
+
+    private static RandomOperatorHunt<RandomOperatorMove> hunt(boolean strict) {
+        return new RandomOperatorHunt<>(
+                RandomOperatorMovesTest.class, (moves, log) -> RandomOperatorMoves.run(moves, strict, log));
+    }
+}
