@@ -24,6 +24,7 @@ As a second line, a record never gets two different remainders from the same era
 ## Counting
 
 A count covers all rows of a job's files, so that an erasure stays open for rows that no job has verified yet. Where jobs read the same files differently, that would count another job's rows in the wrong unit, and never reach zero. Then each counts only its range.
+That goes for a job that was left out too: a tester showed that its rows kept the erasure open.
 The total adds counts that share no row, and leaves out those that another includes. If jobs overlap in part, it is the larger, and the act says `exact: false`.
 
 ## Migrated archives

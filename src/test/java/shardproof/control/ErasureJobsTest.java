@@ -146,6 +146,11 @@ class ErasureJobsTest extends OnErasures {
         other.keepFrom(named ? 1 : 0);
         site.write("job.yaml", narrow);
         assertThat(new Auditor(site).findings()).containsExactly("0 VERIFIED");
+        var own = new Wave(1, "lake/", "micros", "created");
+        own.keepFrom(1);
+        site.verifyAs(narrow);
+        site.write("job.yaml", own.job());
+        passes();
     }
 
     @Test

@@ -74,9 +74,9 @@ record ErasureJobs(List<JobState> all, List<String> similar, Selector selector) 
                 all,
                 namesOf(similar),
                 selector.withByRange(all.stream()
-                        .anyMatch(one -> all.stream()
-                                .anyMatch(other ->
-                                        !homeOf(one).isApartFrom(homeOf(other)) && !readAlike(selector, one, other)))));
+                        .anyMatch(one -> Stream.concat(all.stream(), similar.stream())
+                                .anyMatch(other -> !homeOf(one).isApartFrom(homeOf(other))
+                                        && !(selector.appliesTo(other.job()) && readAlike(selector, one, other))))));
     }
 
     List<String> names() {
