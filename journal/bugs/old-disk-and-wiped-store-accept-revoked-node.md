@@ -1,4 +1,4 @@
-# An old disk beside a wiped work store accepted a revoked node
+# An old disk beside a wiped work store accepts a revoked node (open)
 
 **Found by** a review of the manual's risks (a model).
 
@@ -6,8 +6,8 @@
 
 **Cause.** A listing without notices passed for the news that nobody is revoked.
 
-**Fix.** A node that has caught up adds the file `~complete` to its notices, and only a listing with that file counts. Otherwise the node waits for most of its peers or a voucher, as one without a folder does. It stays open if the store went back to before the revocation too, or never took the notice. Demanding peers or a voucher at every start would close that, but then a restart while one of three nodes is down would need an operator.
+**A fix that was undone.** A node that has caught up adds the file `~complete` to its notices, and only a listing with that file counts. Otherwise the node waits for most of its peers or a voucher, as one without a folder does. It stays open if the store went back to before the revocation too, or never took the notice. Demanding peers or a voucher at every start would close that, but then a restart while one of three nodes is down would need an operator.
 
-**Cost.** Each node lists one more folder every five seconds. A start after a wipe, or the first after an upgrade, needs a voucher if too many nodes are down.
+**Why it was undone.** After a wipe with one node down, the others then asked for a voucher, which cannot open that cluster, and no longer named the missing mark. `SilenceCauseTest` showed it. The fix needs a message that gives both causes.
 
-**Test.** `BlankNodeTest.aWipedWorkStoreDoesNotTellAnOldFolderThatNobodyIsRevoked`, and the expected failure beside it.
+**Test.** Two expected failures in `BlankNodeTest`.

@@ -74,7 +74,7 @@ public final class PeerRevocations implements Revocations {
         return informed
                 ? Optional.empty()
                 : Optional.of((keptItsFolder
-                                ? "The work store does not show who has been revoked, so this node waits for it or for "
+                                ? "This node cannot list the work store to see who has been revoked, and waits for it or for "
                                 : "This node has no record of who is revoked, and waits to hear it from ")
                         + String.join(", ", Sets.newTreeSet(unheard()))
                         + ". If it must do without, run 'credentials vouch --challenge " + challenge + "'.");
