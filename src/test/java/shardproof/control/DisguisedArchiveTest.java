@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import shardproof.common.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 import static shardproof.control.Site.source;
@@ -104,6 +105,35 @@ class DisguisedArchiveTest extends OnSite {
         site.verifyAs(job("second", "at: timestamp", "kept/, units: {at: millis}", "cold/, units: {at: millis}"));
 
         assertThat(site.release(0, null).code()).isEqualTo(stored == 7_000 ? null : Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
+    @KnownBug("another job's gate cannot pick checked rows by their keys, as their own audit does")
+    void checkedRowsThatWereCompactedWithLateOnesStopNoOtherTable() throws IOException {
+        site.verify();
+        site.check(0, null);
+        site.delete("source/shard=0");
+        site.write(Site.archive(0), Row.range(0, 1, 5));
+        verifySecondJob("other/", "all", "body");
+
+        assertThat(site.release(0, null).code()).isNull();
+    }
+
+    @Test
+    @KnownBug("a new file under a once released name proves nothing at another job's gate")
+    void norDoesAnArchiveThatHasMovedBackToAReleasedPath() throws IOException {
+        releaseFirstJob("first");
+        String columns = "body: string, region: string";
+        site.write("new/all", new TestFile(TestColumn.text("body", "first"), ID, TestColumn.text("region", "emea")).bytes());
+        site.verifyAs(job("move", columns, "kept/first/", "new/"));
+        site.release(0, null);
+        site.delete("kept/first");
+        site.move("new", "kept/first");
+        SiteActs.retire(site, "move", 0);
+        site.verifyAs(job("first", columns, "export/first/", "kept/first/"));
+        verifySecondJob("other/", "all", "body");
+
+        assertThat(site.release(0, null).code()).isNull();
     }
 
     private void assertGate(boolean homeIsGone) throws IOException {
