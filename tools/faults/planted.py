@@ -314,6 +314,11 @@ def table_needs_a_waiver_for_itself(entries: Record) -> None:
     _answered(entries, "check")[-1]["waivedFor"] = _answered(entries, "check")[-1]["job"]
 
 
+def unchanged_table_stops_another(entries: Record) -> None:
+    entries[:] = [entry for entry in entries if entry["op"] != "recover"]
+    _answered(entries, "check")[-1]["waivedFor"] = "planted"
+
+
 def key_is_logged(entries: Record) -> None:
     _append(entries, {"op": "leak", "what": "planted"})
 
@@ -532,6 +537,7 @@ PLANTS: list[tuple[Callable[[Record], None], str]] = [
     (certificate_outlives_a_recovery, "a recovery voids all"),
     (full_disk_refuses, "a full disk only stalls"),
     (table_needs_a_waiver_for_itself, "no refusal without a cause"),
+    (unchanged_table_stops_another, "no refusal without a cause"),
     (key_is_logged, "no secret shown"),
     (majority_is_silent, "a majority answers"),
     (majority_is_silent_after_an_outage, "a majority answers"),

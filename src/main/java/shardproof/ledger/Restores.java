@@ -33,6 +33,7 @@ record Restores(Jobs jobs) {
         Custody owed = version >= Entry.OBLIGED ? owedBy(command, kept) : Custody.NONE;
         boolean news = false;
         boolean moved = kept != null && owed.hasMovedSince(kept.owed());
+        boolean outdated = kept != null && kept.owed().hasMovedSince(owed);
         List<Integer> forked = List.of();
         if (version >= Entry.OBLIGED && kept != null && !command.temporary()) {
             Custody before = kept.owed();
@@ -48,7 +49,7 @@ record Restores(Jobs jobs) {
             Restoration joined = join(kept, command, news, version);
             kept.restore(moved ? joined.withJobOf(command, kept.state()) : joined, command.stamp(), version);
         } else {
-            replace(kept, command, owed, version);
+            replace(kept, command, owed, outdated, version);
         }
         if (!command.temporary()) {
             markRestored(command.stamp(), version);
@@ -90,11 +91,13 @@ record Restores(Jobs jobs) {
         }
     }
 
-    /** A job without a release gives way to the bundle's. */
-    private void replace(@Nullable JobLedger kept, Command.Restore command, Custody owed, int version) {
+    /** A job without a release gives way to the bundle's, unless that has none either and its archive's path is {@code outdated}. */
+    private void replace(@Nullable JobLedger kept, Command.Restore command, Custody owed, boolean outdated, int version) {
         String name = command.context().job().name();
         Ledger.refuseIf(kept != null && command.temporary() ? "a job named " + name + " is kept already" : null);
-        Restoration restoration = Restoration.anew(command, version);
+        Restoration restoration = kept != null && outdated && command.releases().isEmpty()
+                ? new Restoration(kept.job(), new TreeMap<>())
+                : Restoration.anew(command, version);
         jobs.drop(name, version);
         JobLedger job = jobs.create(command.context(), command.temporary(), version);
         if (kept != null) {

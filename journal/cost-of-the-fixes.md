@@ -1,0 +1,38 @@
+# What the fixes after 0.7.0 cost
+
+These figures compare `22b6322a` (0.7.0) with `dc689471`, which has the fixes of custody, databases, tables and files, but not yet the lease of recoveries.
+
+## The main job
+
+`taskset -c 0-7 scripts/benchmark --dir DIR --seed 11 --scale 0.5 --repeats 1 --contenders shardproof wide-time` verifies 24 million rows in 9.8 GB.
+The two commits ran in turn on an idle AMD EPYC VM, after one warm-up each.
+
+| CPU seconds | Runs | Median |
+|---|---|---|
+| 0.7.0 | 84.6, 80.4, 82.1, 87.1, 89.9 | 84.6 |
+| With the fixes | 83.1, 81.9, 86.0, 88.4, 90.2 | 86.0 |
+
+The median is 1.7% higher, which lies within the spread. Four of the five pairs were slower.
+
+## The control plane
+
+`scripts/control-plane-load --dir NEW --damaged 149 --checks 1` ran once, on 32 cores with a load of 35 to 53. The figures of 0.7.0 are its own, from an idle machine.
+
+| | 0.7.0 | With the fixes |
+|---|---|---|
+| Seconds to the last scan; to the last verdict | 178; 241 | 177; 241 |
+| Seconds for one `check` | 17 | 17 |
+| `status` in ms: median; 99th percentile | 5; 341 | 3; 740 |
+| Largest control node | 1.7 GB | 1.7 GB |
+
+## A gate among 100 jobs
+
+`scripts/control-plane-load years --dir NEW` ran once, with a load of 45 to 170. **The wave's release took 84 s after its verdicts, against 11 s in 0.7.0.**
+The gate now [proves the other 99 tables at their homes](no-guess-at-the-gate.md). That made 148 listings of other archives, with 248,000 requests to S3 and as many to the work store.
+99 would do. The rest were probably second attempts at stragglers, which was not traced.
+
+The load only models such a listing, and no test holds that model to the real task. It also takes every other archive for unchanged. One that has been compacted since its last audit is read, at every gate.
+
+## Not measured
+
+Tables, databases, the reading of large CSV files, and a gate's two readings of the work store's marks.
