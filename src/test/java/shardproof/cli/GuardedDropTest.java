@@ -1,5 +1,7 @@
 package shardproof.cli;
 
+import com.google.common.base.Splitter;
+import java.sql.SQLException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -76,6 +78,33 @@ class GuardedDropTest {
         }
         sql(schema, "INSERT INTO revisions_2024 (id) VALUES (200)");
         assertKeepsTheTable(schema, guard);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MYSQL", "MARIADB"})
+    void aClientThatGoesOnWithoutTheLockDropsNothing(Product product) throws Exception {
+        create(DatabaseServer.shared(product), CREATE);
+        String guard = guard();
+        try (var toWriter = server.admin(schema);
+                var writer = toWriter.createStatement();
+                var toClient = server.admin(schema);
+                var client = toClient.createStatement()) {
+            writer.execute("BEGIN; INSERT INTO revisions_2024 (id) VALUES (99)");
+            client.execute("SET lock_wait_timeout = 1");
+            for (String statement : Splitter.on(";\n").trimResults().omitEmptyStrings().split(guard)) {
+                if (statement.startsWith("SET @drop")) {
+                    writer.execute("COMMIT");
+                }
+                if (statement.startsWith("LOCK") || statement.contains("FROM @end")) {
+                    assertThatThrownBy(() -> client.execute(statement)).isInstanceOf(SQLException.class);
+                } else {
+                    client.execute(statement);
+                }
+            }
+        }
+
+        sql(schema, "DELETE FROM revisions_2024 WHERE id = 99");
+        assertDrops(guard);
     }
 
     @Test

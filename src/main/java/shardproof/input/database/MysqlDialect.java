@@ -56,7 +56,7 @@ final class MysqlDialect extends Dialect {
 
     /** A lack of memory, threads or connections; a lock or a timeout; a changed definition; a server that is offline or has dropped its client. */
     private static final Set<Integer> OUTAGES =
-            Set.of(1021, 1037, 1038, 1041, 1135, 1203, 1226, 1461, 1205, 3024, 1412, 1615, 3032, 3169, 4031);
+            Set.of(1021, 1037, 1038, 1040, 1041, 1135, 1203, 1226, 1461, 1205, 3024, 1412, 1615, 3032, 3169, 4031);
 
     private static final int UNKNOWN_VARIABLE = 1193;
 
@@ -331,7 +331,7 @@ final class MysqlDialect extends Dialect {
     }
 
     /** The driver's own failures have no number. A proxy passes on a client's, from 2000, or has its own, from 9000. */
-    private static boolean isOutage(SQLException failure) {
+    static boolean isOutage(SQLException failure) {
         int number = failure.getErrorCode();
         return number <= 0
                 || number / 1000 == 2
