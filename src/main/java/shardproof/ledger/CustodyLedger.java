@@ -63,7 +63,7 @@ final class CustodyLedger {
     }
 
     /** Runs any command, and raises the fence if that has added an obligation or moved a home, even if it is refused. */
-    Outcome fencing(int version, Supplier<Outcome> command) {
+    Outcome fencing(int version, long atMillis, Supplier<Outcome> command) {
         Map<String, Custody> before = jobs.lasting().collect(Collectors.toMap(JobLedger::id, JobLedger::owed));
         Custody leftBefore = left;
         try {
@@ -72,7 +72,7 @@ final class CustodyLedger {
             if (version >= Entry.UNMIXED) {
                 jobs.lasting()
                         .forEach(job -> job.custody.owed =
-                                job.owed().countingMovesSince(before.getOrDefault(job.id(), job.owed())));
+                                job.owed().notingMoveSince(before.getOrDefault(job.id(), job.owed()), atMillis));
             }
             releaseSelectors(Stream.concat(before.values().stream(), Stream.of(leftBefore)));
             if (left.goesBeyond(leftBefore)

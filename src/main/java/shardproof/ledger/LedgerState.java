@@ -1,5 +1,6 @@
 package shardproof.ledger;
 
+import java.time.Instant;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,7 +84,7 @@ final class LedgerState {
         upgrade(entry.version());
         Outcome outcome = custody == null
                 ? execute(entry.command(), entry.version())
-                : custody.fencing(entry.version(), () -> execute(entry.command(), entry.version()));
+                : custody.fencing(entry.version(), timeOfMoves(entry), () -> execute(entry.command(), entry.version()));
         deliveries.remember(entry.request(), outcome);
         return outcome;
     }
@@ -201,5 +202,15 @@ final class LedgerState {
         } else {
             old.voidOthersLists(job, "found a misplaced row in", Decision::listsExtraKeys, command.stamp());
         }
+    }
+
+    /** In milliseconds since 1970, for the commands that move homes. */
+    private static long timeOfMoves(Entry entry) {
+        Command.Stamp stamp = switch (entry.command()) {
+            case VerdictCommand.Decide decide -> decide.stamp();
+            case CustodyCommand.Owe owe -> owe.stamp();
+            default -> null;
+        };
+        return stamp == null || entry.version() < Entry.UNMIXED ? 0 : Instant.parse(stamp.at()).toEpochMilli();
     }
 }

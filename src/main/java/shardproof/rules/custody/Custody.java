@@ -61,7 +61,7 @@ public final class Custody {
      * @param shelvedActs the ids of those acts. Formats before 10 kept none.
      * @param watched only in a bundle, and in the temporary jobs that audit it
      * @param outdated the ids of the records that acts have outdated, as {@link OutdatingRule} says
-     * @param moves how often obligations have got other homes since format 10
+     * @param moves when an obligation last got another home under format 10, in milliseconds since 1970; it rises with each move
      */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public record Stored(
@@ -482,15 +482,15 @@ public final class Custody {
                 });
     }
 
-    /** Counts one more move if any obligation has had another home in {@code earlier}, and no restore has brought that move. */
-    public Custody countingMovesSince(Custody earlier) {
+    /** Notes the time of a move if any obligation has had another home in {@code earlier}, and no restore has brought that move. */
+    public Custody notingMoveSince(Custody earlier, long atMillis) {
         boolean moved = stored.moves == earlier.stored.moves
                 && !obligations().equals(earlier.obligations())
                 && obligations().stream()
                         .anyMatch(each -> !Objects.requireNonNullElse(earlier.find(each.id()), each)
                                 .home()
                                 .isArchiveOf(each.home()));
-        return moved ? new Custody(stored.withMoves(stored.moves + 1)) : this;
+        return moved ? new Custody(stored.withMoves(Math.max(stored.moves + 1, atMillis))) : this;
     }
 
     /** Whether its homes are later than those of another copy of the same job's custody. */
