@@ -153,6 +153,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Short commands](short-commands.md)
 - [A bound on every reply](bounded-replies.md)
 - [A new leader gave up at its first snapshot](first-snapshot-race.md)
+- [A lease against recoveries](epoch-lease.md)
 
 ## Scheduling and scale
 
@@ -204,6 +205,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [The launcher: builds and start-up time](launcher.md)
 - [What the checks of 0.6.0 cost](cost-of-the-checks.md)
 - [What obligations and pinned places cost](cost-of-the-rules.md)
+- [What the fixes after 0.7.0 cost](cost-of-the-fixes.md)
 
 ## Testing
 
@@ -224,6 +226,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Fault tests that were replaced, read by a second model](replaced-fault-tests.md)
 - [Fault tests that changed after 0.4.0, read by a second model](replaced-fault-tests-0.5.md)
 - [Tests changed for 0.6.0](replaced-tests-0.6.md)
+- [An exact oracle for erasures and restores](random-operator-moves.md)
 
 ## The manual
 

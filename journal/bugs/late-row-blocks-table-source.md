@@ -6,8 +6,6 @@
 
 **Cause.** A top-up's later rows were those of changed slices, and that slice also held released rows.
 
-**Fix.** The later rows may also be what the archive has beyond the release, if the table's other rows are a tail of its slices. No key may repeat in the archive.
+**Fix.** None yet. Taking what the archive has beyond the release for the later rows [passed a loss](late-rows-hide-lost-released-row.md), and was taken back. The way out is to export the late rows alone.
 
-**Cost.** Such a top-up joins all of the shard's keys. After an erasure, the late rows must still be exported alone.
-
-**Test.** `StoppedScriptTest#aLateRowAmongTheReleasedOnesIsATopUp`
+**Test.** `StoppedScriptTest#aLateRowAmongTheReleasedOnesIsATopUp` is expected to fail.

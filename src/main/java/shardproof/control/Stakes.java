@@ -11,6 +11,7 @@ public final class Stakes {
         return switch (request) {
             case Request.Named<?> named -> of(named.request());
             case Request.Check _, Request.Erase _, Request.Ending _ -> Log.Stake.DELETION;
+            case Request.Verify verify when verify.release() -> Log.Stake.DELETION;
             default -> Log.Stake.ANSWER;
         };
     }

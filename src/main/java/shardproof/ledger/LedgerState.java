@@ -1,7 +1,7 @@
 package shardproof.ledger;
 
-import java.time.Instant;
 import com.google.common.collect.Maps;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -211,6 +211,8 @@ final class LedgerState {
             case CustodyCommand.Owe owe -> owe.stamp();
             default -> null;
         };
-        return stamp == null || entry.version() < Entry.UNMIXED ? 0 : Instant.parse(stamp.at()).toEpochMilli();
+        return stamp == null || entry.version() < Entry.UNMIXED
+                ? 0
+                : Instant.parse(stamp.at()).toEpochMilli();
     }
 }

@@ -92,7 +92,8 @@ record Restores(Jobs jobs) {
     }
 
     /** A job without a release gives way to the bundle's, unless that has none either and its archive's path is {@code outdated}. */
-    private void replace(@Nullable JobLedger kept, Command.Restore command, Custody owed, boolean outdated, int version) {
+    private void replace(
+            @Nullable JobLedger kept, Command.Restore command, Custody owed, boolean outdated, int version) {
         String name = command.context().job().name();
         Ledger.refuseIf(kept != null && command.temporary() ? "a job named " + name + " is kept already" : null);
         Restoration restoration = kept != null && outdated && command.releases().isEmpty()

@@ -1,14 +1,14 @@
 package shardproof.cli;
 
-import com.google.common.base.Splitter;
-import java.sql.SQLException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.ObjectArrays;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.sql.SQLSyntaxErrorException;
 import java.sql.Statement;
 import java.util.List;
@@ -91,7 +91,8 @@ class GuardedDropTest {
                 var client = toClient.createStatement()) {
             writer.execute("BEGIN; INSERT INTO revisions_2024 (id) VALUES (99)");
             client.execute("SET lock_wait_timeout = 1");
-            for (String statement : Splitter.on(";\n").trimResults().omitEmptyStrings().split(guard)) {
+            for (String statement :
+                    Splitter.on(";\n").trimResults().omitEmptyStrings().split(guard)) {
                 if (statement.startsWith("SET @drop")) {
                     writer.execute("COMMIT");
                 }

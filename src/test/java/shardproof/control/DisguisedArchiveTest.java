@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import shardproof.common.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 import static shardproof.control.Site.source;
@@ -12,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.Code;
+import shardproof.common.KnownBug;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
 import shardproof.reconcile.Verdict;
@@ -124,7 +124,9 @@ class DisguisedArchiveTest extends OnSite {
     void norDoesAnArchiveThatHasMovedBackToAReleasedPath() throws IOException {
         releaseFirstJob("first");
         String columns = "body: string, region: string";
-        site.write("new/all", new TestFile(TestColumn.text("body", "first"), ID, TestColumn.text("region", "emea")).bytes());
+        site.write(
+                "new/all",
+                new TestFile(TestColumn.text("body", "first"), ID, TestColumn.text("region", "emea")).bytes());
         site.verifyAs(job("move", columns, "kept/first/", "new/"));
         site.release(0, null);
         site.delete("kept/first");

@@ -67,6 +67,32 @@ class RestoredActsTest extends OnRestores {
     }
 
     @Test
+    void aSecondWithdrawalOfOneErasureUndoesNoOther() throws Exception {
+        String twin = Site.JOB.replace("name: notes", "name: twin");
+        site.verifyAs(twin);
+        site.deletable(0);
+        site.verifyAs(Site.JOB);
+        site.deletable(1);
+        erase(tenants(0));
+        site.delete(archive(0));
+        for (String job : List.of(twin, Site.JOB)) {
+            site.write("job.yaml", job);
+            audit();
+        }
+        ActRecord mistake = erase(tenants(3));
+        var backup = new Backup("state");
+        recorded(withdraw(mistake));
+        Path latest = bundle();
+        backup.putBack();
+        recorded(withdraw(mistake));
+
+        restore(latest);
+
+        site.write("job.yaml", twin);
+        assertThat(findings()).contains("0 VERIFIED");
+    }
+
+    @Test
     @KnownBug("a restore keeps the job's hash key, which whoever stole a control node's disk knows")
     void aNewLedgerVerifiesUnreleasedShardsUnderAKeyThatTheOldOneNeverHad() throws Exception {
         site.verify();

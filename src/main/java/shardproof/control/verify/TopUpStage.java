@@ -12,7 +12,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import shardproof.control.database.LicensedRows;
 import shardproof.control.proof.ErasedRows;
 import shardproof.control.runtime.Futures;
 import shardproof.control.scans.ScanStage;
@@ -24,7 +23,6 @@ import shardproof.reconcile.Attempt;
 import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Offender;
-import shardproof.rules.DatabaseRule;
 import shardproof.rules.Release;
 import shardproof.rules.RemainingSource;
 import shardproof.rules.Rereading;
@@ -55,17 +53,8 @@ final class TopUpStage {
     private final OpenErasures erasures;
     private final Supplier<ErasedRows> erasedRows;
 
-    /**
-     * A shard with later rows, and the records that make up the rest of the archive, if any do.
-     *
-     * @param amongReleased whether {@code later} also has the keys of released rows, from which its own cannot be told apart
-     */
-    private record Candidate(
-            ShardComparison found, CompareResult.Later later, List<Provable> bases, boolean amongReleased) {
-        Candidate(ShardComparison found, CompareResult.Later later, List<Provable> bases) {
-            this(found, later, bases, false);
-        }
-
+    /** A shard with later rows, and the records that make up the rest of the archive, if any do. */
+    private record Candidate(ShardComparison found, CompareResult.Later later, List<Provable> bases) {
         boolean fits() {
             return !bases.isEmpty();
         }
@@ -81,7 +70,6 @@ final class TopUpStage {
             return !fits()
                     || (TopUpRule.hasUniqueKeys(bases)
                             && topUp().erased() == null
-                            && !amongReleased
                             && later.rows().count() <= MOST_NAMED_KEYS);
         }
 
@@ -117,7 +105,6 @@ final class TopUpStage {
                         return Futures.done();
                     }
                     return candidate(found.join())
-                            .thenCompose(this::besideStoppedScript)
                             .thenAccept(candidate -> candidates.put(shard, candidate))
                             .exceptionally(failure -> {
                                 compared.put(shard, CompletableFuture.failedFuture(failure));
@@ -165,38 +152,6 @@ final class TopUpStage {
                                 ? List.of(Heir.remainder(
                                         whole.id(), whole, archive.minus(stored), whole.home(), Remainder.NONE))
                                 : List.of());
-    }
-
-    /**
-     * In a table, a late row shares its slice with released ones, so no listing tells them apart. The later rows are then what
-     * the archive has beyond the release, provided that the table's other rows are exactly what its script has left.
-     */
-    private CompletableFuture<Candidate> besideStoppedScript(Candidate bySlices) {
-        ShardComparison found = bySlices.found();
-        int shard = found.shard();
-        Release last = job.shard(shard).release();
-        if (bySlices.fits() || last == null || !session.job.sources().get(shard).readsDatabase()) {
-            return completedFuture(bySlices);
-        }
-        Comparison compared = found.facts().comparison();
-        Digest later = compared.archive().minus(last.source().shardRows());
-        List<Provable> bases = later.count() > 0 ? rule.bases(shard, compared.archive(), later) : List.of();
-        String hashKey = job.context().hashKey();
-        return session.offLoop(() -> !bases.isEmpty()
-                        && LicensedRows.of(job.shard(shard), session.environment.evidence()).stream()
-                                .filter(each -> each.source().equals(last.source()))
-                                .anyMatch(each -> DatabaseRule.isTail(
-                                        each.proven(hashKey),
-                                        hashKey,
-                                        compared.source().minus(later))))
-                .thenApply(stopped -> stopped
-                        ? new Candidate(
-                                found,
-                                new CompareResult.Later(
-                                        later, found.source().scans().index()),
-                                bases,
-                                true)
-                        : bySlices);
     }
 
     private CompletableFuture<CompareResult.Later> later(ShardComparison found) {
@@ -297,12 +252,7 @@ final class TopUpStage {
     private ShardComparison after(Candidate candidate, DrillDown.Outcome outcome) {
         ShardComparison found = candidate.found();
         if (candidate.fits() && TopUpRule.foundEachOnce(outcome.totals(), candidate.sought())) {
-            return stage.asTopUp(
-                    found,
-                    candidate.topUp(),
-                    candidate.amongReleased()
-                            ? CompareResult.Later.NONE.keys()
-                            : candidate.later().keys());
+            return stage.asTopUp(found, candidate.topUp(), candidate.later().keys());
         }
         RemainingSource remaining = found.facts().remaining();
         return remaining == null ? found : found.with(found.facts().with(remaining.noting(whyNot(outcome))));

@@ -64,7 +64,9 @@ public final class RestoreRule {
     public static boolean withdrawsClosedErasure(Act act, Custody custody) {
         return act.type() == Act.Type.WITHDRAW
                 && custody.act(act.id()) == null
-                && act.obligations().stream().filter(custody.actIds()::contains).anyMatch(custody::hasClosed);
+                && act.obligations().stream()
+                        .filter(custody.actIds()::contains)
+                        .anyMatch(id -> custody.hasClosed(id) && !custody.hasWithdrawn(id));
     }
 
     /** Nothing tells a closed erasure's remainders from others, so its shards owe all their rows until the job's own bundle comes. */

@@ -6,10 +6,12 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.common.KnownBug;
 import shardproof.oracle.DuckDb;
 import shardproof.rules.DatabaseRule;
 
@@ -47,6 +49,22 @@ class StoppedScriptTest extends OnNotes {
     }
 
     @Test
+    void aLateRowHidesNoChangeOfAReleasedOne() throws Exception {
+        assumeTrue(direct);
+        addRows("late", "generate_series(301, 301)");
+        admin.execute("UPDATE notes SET body = 'edited' WHERE id = 300");
+        Path released = root.resolve("archive/first.parquet");
+        try (var duck = new DuckDb(1)) {
+            duck.execute("COPY (SELECT id, if(id = 300, 'edited', body) AS body FROM %s) TO %s"
+                    .formatted(DuckDb.quote(released), DuckDb.quote(root.resolve("archive/edited.parquet"))));
+        }
+        Files.delete(released);
+
+        assertThat(run("verify", jobFile).exitCode()).isNotZero();
+    }
+
+    @Test
+    @KnownBug("with the table as the source, a late row behind a stopped script has to be exported alone")
     void aLateRowAmongTheReleasedOnesIsATopUp() throws Exception {
         assumeTrue(direct);
         admin.execute("INSERT INTO notes VALUES (301, 'not archived')");
