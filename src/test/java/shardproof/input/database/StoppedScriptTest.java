@@ -40,6 +40,9 @@ class StoppedScriptTest extends OnNotes {
     void aLateRowIsExportedAlone() throws Exception {
         Files.delete(root.resolve("source/shard=0/first.parquet"));
         addRows("late", "generate_series(301, 301)");
+        if (direct) {
+            assertAdvised();
+        }
 
         describeSource("path: 'source/shard=0/'");
         certify();
@@ -64,8 +67,7 @@ class StoppedScriptTest extends OnNotes {
     }
 
     @Test
-    @KnownBug("with the table as the source, a late row behind a stopped script has to be exported alone")
-    void aLateRowAmongTheReleasedOnesIsATopUp() throws Exception {
+    void noUnarchivedOrChangedRowIsATopUp() throws Exception {
         assumeTrue(direct);
         admin.execute("INSERT INTO notes VALUES (301, 'not archived')");
         assertAdvised();
@@ -83,7 +85,13 @@ class StoppedScriptTest extends OnNotes {
         assertThat(run("verify", jobFile).exitCode())
                 .as("a slice that is archived twice is no later row")
                 .isNotZero();
-        Files.delete(root.resolve("archive/twice.parquet"));
+    }
+
+    @Test
+    @KnownBug("with the table as the source, a late row behind a stopped script has to be exported alone")
+    void aLateRowAmongTheReleasedOnesIsATopUp() throws Exception {
+        assumeTrue(direct);
+        addRows("late", "generate_series(301, 301)");
 
         certify();
         assertThat(release(0, "--sql=delete").at("/database/rows").asInt()).isEqualTo(151);
