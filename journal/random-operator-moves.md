@@ -43,12 +43,19 @@ Each open one is a `@KnownBug` test of the same class, under an oracle that tole
 Some open bugs are so frequent that they would hide all others, so random sequences go on past those in `RandomOperatorIssue`, and the test prints how often it met each.
 The rarer ones are not tolerated, so a long run still fails on some seeds. Remove an entry of that list together with its bug.
 
+## Figures
+
+The longest run played the 1,469 seeds from 20,000 on, in 11 minutes on four threads of an overloaded machine. The goal of 20,000 was missed. Of those seeds, 22 failed. Five of them pass since later fixes,
+four were the oracle's last mistake below, four pass erased rows that are back, and nine refuse a sound archive and have not been shrunk.
+None passed the loss of a row that had been through the gate, but 50 met the open bug that accepted late rows are not owed.
+
 ## Where the oracle was wrong
 
 - It expected an erasure to close job by job. It closes when the last job has finished, and a further act can call for another round of audits.
 - It expected the gate to pass a sound shard whatever the other obligations. A job with other units or names needs those proved at their homes.
 - It expected a finished erasure to follow a migration at once. It may follow later, or not at all.
 - It expected a repeated `erase` to return an erasure that this very command had closed.
+- It expected a loss to stop even a repeated `erase`, which only returns the open erasure.
 
 ## Limits
 

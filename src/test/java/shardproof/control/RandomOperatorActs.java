@@ -60,6 +60,8 @@ final class RandomOperatorActs {
             require(
                     site.isMigrated(job)
                             || others.stream().anyMatch(other -> other.valuesLost)
+                            || others.stream()
+                                    .anyMatch(other -> other.choice.equals(choice) && !other.openFor.equals(names))
                             || !covered.stream().allMatch(site::mustPassAudit)
                             || names.stream().anyMatch(oracle::excuses),
                     SOUND_ACT,
@@ -68,7 +70,7 @@ final class RandomOperatorActs {
             site.noteClosures();
             return false;
         }
-        covered.forEach(each -> requireNoLoss(each, choice));
+
         site.noteClosures();
         List<Erasure> twins =
                 others.stream().filter(other -> other.choice.equals(choice)).toList();
@@ -82,6 +84,7 @@ final class RandomOperatorActs {
                     REPEAT,
                     "%s is open already",
                     choice);
+            covered.forEach(each -> requireNoLoss(each, choice));
             var erasure = new Erasure(act.get().id(), choice, names);
             erasure.overlapped = !others.isEmpty();
             erasure.lingers = covered.stream().anyMatch(each -> hasUnowed(each, choice));
@@ -185,11 +188,10 @@ final class RandomOperatorActs {
 
     private void requireNoLoss(RandomOperatorJobFile job, RandomOperatorChoice choice) {
         for (int shard : SHARDS) {
-            var issue = RandomOperatorIssue.ERASURE_MISSES_MOVED_SHARD;
+
             RandomOperatorDebt debt = oracle.debts(job.name()).get(shard);
             require(
                     !site.hasLoss(job, shard)
-                            || (debt.refusedBy.contains(issue) && oracle.tolerates(issue))
                             || (debt.required.stream().noneMatch(choice::selects)
                                     && oracle.tolerates(RandomOperatorIssue.ERASURE_IGNORES_OTHER_SHARDS)),
                     AFTER_LOSS,

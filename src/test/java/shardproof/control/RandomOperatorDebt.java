@@ -111,7 +111,6 @@ final class RandomOperatorDebt {
         verified = Sets.difference(rows, erasedLate).immutableCopy();
         admit(rows);
         blank = false;
-        refusedBy.remove(RandomOperatorIssue.ERASURE_MISSES_MOVED_SHARD);
     }
 
     void gated(Set<Item> rows, boolean release, RandomOperatorJobFile job) {

@@ -126,6 +126,9 @@ record RandomOperatorErasures(
         }
         if (meant.equals(mistake)) {
             require(first.selection().equals(second.selection()), SOUND, "%s answers for another selection", meant);
+            withdraw(meant.id());
+            List<ShardStatus> audited = operator.audit(job);
+            require(passes(audited) || misreads != files.misreads(), SOUND, "%s", audited);
             return "erasure repeated";
         }
         List<File> backup = custody.model().archive(job);
@@ -274,6 +277,8 @@ record RandomOperatorErasures(
         custody.service().resume();
         Reply.Acted first = custody.service().call(request);
         Reply.Acted acted = first.code() == Code.JOBS_NEEDED
+                        && !request.gone()
+                        && custody.service().jobs().size() > 1
                 ? custody.service()
                         .call(request.withJobs(custody.service().jobs().stream()
                                 .filter(other -> custody.service().hasArchive(other, job.archiveTop()))

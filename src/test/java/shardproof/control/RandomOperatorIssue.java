@@ -11,9 +11,6 @@ enum RandomOperatorIssue {
     /** A shard with only a certificate or check can pass exactly as it was before an erasure. */
     UNRELEASED_SHARD_TAKES_ROWS_BACK,
 
-    /** An erasure is signed despite a loss, and misses that shard, if the archive has moved since the loss. */
-    ERASURE_MISSES_MOVED_SHARD,
-
     /** An erasure is signed despite a loss in a shard that owes none of its rows. Audits still fail on that loss. */
     ERASURE_IGNORES_OTHER_SHARDS,
 

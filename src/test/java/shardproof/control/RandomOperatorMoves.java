@@ -298,13 +298,7 @@ final class RandomOperatorMoves {
             }
         }
         for (RandomOperatorJobFile each : jobs) {
-            SHARDS.stream()
-                    .filter(shard -> pick % 3 > 0 && site.hasLoss(each, shard))
-                    .forEach(shard -> site.oracle
-                            .debts(each.name())
-                            .get(shard)
-                            .refusedBy
-                            .add(RandomOperatorIssue.ERASURE_MISSES_MOVED_SHARD));
+
             require(site.verify(each.reading(site.archive(each).form())), SOUND_EDIT, "%s", each);
         }
     }

@@ -103,7 +103,9 @@ class RandomOperatorMovesTest {
             erased rows return to a checked shard after migrations | START 3 113, MIGRATE 0 112, ERASE 0 41, MIGRATE 0 21, ERASE 10 50
             a certified shard fails after it was mended and accepted during an erasure | START 1 4, ERASE 2 42, ACCEPT 0 49, MEND 8 27
             a certified tenant fails after it was mended and accepted during an erasure | START 2 44, ERASE 4 30, ACCEPT 4 17, MEND 4 89
+            a home stays at an abandoned copy while a redaction is open | ERASE 0 114, REWRITE 2 67
             a certified shard fails on a verified late row that an open erasure selects | START 3 114, ERASE 2 73, TOP_UP 2 9
+            an erasure is signed despite another job's loss before a move | START 1 107, LOSE 6 71, REWRITE 8 41, ERASE 10 76
             an audit reads the old path after an added column, a move and a migration | TOP_UP 8 23, DEFAULT 2 27, REWRITE 2 76, MIGRATE 2 58
             """)
     void whatTheHuntFoundStaysFixed(String name, String moves) {
@@ -123,13 +125,13 @@ class RandomOperatorMovesTest {
     }
 
     @Test
-    @KnownBug("a later erasure closes one that has lost its values")
+    @KnownBug("a sound archive fails once an erasure follows one that has lost its values")
     void anErasureWithoutValuesOutlastsAnother() {
         assertThat(failure("ERASE 4 93, ROLL_BACK 2 94, ERASE 2 20")).isNull();
     }
 
     @Test
-    @KnownBug("an acceptance closes an erasure that has lost its values")
+    @KnownBug("an accepted archive fails while an erasure has lost its values")
     void anErasureWithoutValuesOutlastsAnAcceptance() {
         assertThat(failure("ERASE 4 117, ROLL_BACK 4 24, ACCEPT 0 119")).isNull();
     }
@@ -141,21 +143,9 @@ class RandomOperatorMovesTest {
     }
 
     @Test
-    @KnownBug("a home stays at an abandoned copy while a redaction is open")
-    void aHomeMovesDuringARedaction() {
-        assertThat(failure("ERASE 0 114, REWRITE 2 67")).isNull();
-    }
-
-    @Test
     @KnownBug("an overtaken erasure without its values fails the unchanged archive")
     void anOvertakenErasurePassesWithoutValues() {
         assertThat(failure("ERASE 0 21, ERASE 10 95, ROLL_BACK 3 19")).isNull();
-    }
-
-    @Test
-    @KnownBug("an erasure is signed despite another job's loss before a move")
-    void aLossStopsAnErasureAfterAMove() {
-        assertThat(failure("START 1 107, LOSE 6 71, REWRITE 8 41, ERASE 10 76")).isNull();
     }
 
     @Test
