@@ -220,6 +220,24 @@ class RandomOperatorMovesTest {
                 .isNull();
     }
 
+    @Test
+    @KnownBug("a closed redaction is undone by withdrawing the deletion of its rows")
+    void aRedactionOutlastsAWithdrawnDeletion() {
+        assertThat(failure("START 2 61, ERASE 0 97, ERASE 0 59, WITHDRAW 8 34")).isNull();
+    }
+
+    @Test
+    @KnownBug("after an acceptance, an export with a late row readmits erased rows")
+    void anExportAfterAnAcceptanceReadmitsNoErasedRow() {
+        assertThat(failure("START 1 26, REWRITE 0 87, ERASE 0 2, MEND 2 91, PUT_BACK 0 54, TOP_UP 0 31")).isNull();
+    }
+
+    @Test
+    @KnownBug("erased rows return to a shard that was accepted as empty under an added column")
+    void anEmptiedShardTakesNoErasedRowBack() {
+        assertThat(failure("ERASE 4 92, DEFAULT 2 57, REWRITE 6 54, ACCEPT 6 48, DEFAULT 10 19, ERASE 4 18, REWRITE 3 68")).isNull();
+    }
+
     /** Prints all that happens in the steps that a failure names. */
     @Test
     @EnabledIfSystemProperty(named = "operator.steps", matches = ".+")
