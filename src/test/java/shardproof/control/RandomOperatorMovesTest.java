@@ -229,13 +229,16 @@ class RandomOperatorMovesTest {
     @Test
     @KnownBug("after an acceptance, an export with a late row readmits erased rows")
     void anExportAfterAnAcceptanceReadmitsNoErasedRow() {
-        assertThat(failure("START 1 26, REWRITE 0 87, ERASE 0 2, MEND 2 91, PUT_BACK 0 54, TOP_UP 0 31")).isNull();
+        assertThat(failure("START 1 26, REWRITE 0 87, ERASE 0 2, MEND 2 91, PUT_BACK 0 54, TOP_UP 0 31"))
+                .isNull();
     }
 
     @Test
     @KnownBug("erased rows return to a shard that was accepted as empty under an added column")
     void anEmptiedShardTakesNoErasedRowBack() {
-        assertThat(failure("ERASE 4 92, DEFAULT 2 57, REWRITE 6 54, ACCEPT 6 48, DEFAULT 10 19, ERASE 4 18, REWRITE 3 68")).isNull();
+        assertThat(failure(
+                        "ERASE 4 92, DEFAULT 2 57, REWRITE 6 54, ACCEPT 6 48, DEFAULT 10 19, ERASE 4 18, REWRITE 3 68"))
+                .isNull();
     }
 
     /** Prints all that happens in the steps that a failure names. */
