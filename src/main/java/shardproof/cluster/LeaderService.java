@@ -14,7 +14,7 @@ import shardproof.api.Service;
 import shardproof.api.UnavailableException;
 import shardproof.cluster.access.RevocationList;
 import shardproof.control.ControlService;
-import shardproof.control.Stakes;
+import shardproof.control.runtime.Stakes;
 import shardproof.ledger.Command;
 import shardproof.ledger.Ledger;
 import shardproof.log.Log;
@@ -54,6 +54,11 @@ final class LeaderService implements Service, AutoCloseable {
             public CompletableFuture<Void> confirm() {
                 return log.confirm();
             }
+
+            @Override
+            public CompletableFuture<Optional<String>> ruleOutRecovery(Stake stake) {
+                return log.ruleOutRecovery(stake);
+            }
         });
     }
 
@@ -74,25 +79,17 @@ final class LeaderService implements Service, AutoCloseable {
         }
         if (!reply.isDone()) {
             Log.Stake stake = Stakes.of(request);
-            var _ = requireNoRecovery(stake)
+            var _ = Stakes.requireNoRecovery(log, stake)
                     .thenCompose(_ -> control.handle(caller, request))
                     .thenCompose(value -> log.settled()
                             // The work may have taken longer than a recovery does.
-                            .thenCompose(_ -> requireNoRecovery(stake))
+                            .thenCompose(_ -> Stakes.requireNoRecovery(log, stake))
                             .thenApply(_ -> value))
                     .whenComplete((value, failure) -> {
                         var _ = failure == null ? reply.complete(value) : reply.completeExceptionally(failure);
                     });
         }
         return reply;
-    }
-
-    private CompletableFuture<Void> requireNoRecovery(Log.Stake stake) {
-        return log.ruleOutRecovery(stake).thenAccept(doubt -> {
-            if (doubt.isPresent()) {
-                throw new UnavailableException(doubt.get());
-            }
-        });
     }
 
     /** A stalled log may wait for hours, and an operator should hear why. */

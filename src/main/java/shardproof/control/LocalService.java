@@ -14,9 +14,9 @@ import shardproof.api.Request;
 import shardproof.api.UnavailableException;
 import shardproof.common.PrivateFiles;
 import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.Stakes;
 import shardproof.ledger.Deployment;
 import shardproof.ledger.Ledger;
-import shardproof.log.Log;
 import shardproof.log.NotLeaderException;
 import shardproof.log.local.FolderMark;
 import shardproof.log.local.LocalLog;
@@ -36,7 +36,6 @@ public final class LocalService implements Api, AutoCloseable {
     private final Path ledgerFolder;
     private final Ledger ledger = new Ledger();
     private final LocalLog log;
-    private final RollbackWitness witness;
     private final Store store;
     private final ControlService control;
     private final Worker worker;
@@ -47,7 +46,7 @@ public final class LocalService implements Api, AutoCloseable {
         ledgerFolder = folder.resolve(LEDGER);
         log = LocalLog.open(ledgerFolder, ledger);
         try {
-            witness = new RollbackWitness(ledgerFolder);
+            var witness = new RollbackWitness(ledgerFolder);
             boolean diverged = FolderMark.showsCopy(ledgerFolder) || witness.showsRollback(owner(ledger));
             if (diverged) {
                 LoggerFactory.getLogger(LocalService.class).warn("Voiding every verdict, since {}", COPIED);
@@ -63,6 +62,7 @@ public final class LocalService implements Api, AutoCloseable {
             FolderMark.renew(ledgerFolder);
             witness.renew(owner(ledger));
             log.beforeEachReply(() -> witness.renew(owner(ledger)));
+            log.witnessedBy(witness);
         } catch (IOException | RuntimeException e) {
             log.close();
             throw e;
@@ -112,12 +112,8 @@ public final class LocalService implements Api, AutoCloseable {
 
     @Override
     public <R> R call(Request<R> request) {
-        if (Stakes.of(request) == Log.Stake.DELETION) {
-            witness.gap().ifPresent(cause -> {
-                throw new UnavailableException("a rollback of the state could go unnoticed, since " + cause + ".");
-            });
-        }
         try {
+            Stakes.requireNoRecovery(log, Stakes.of(request)).join();
             return control.handle(caller, ClientPlaces.addTo(request, this, store))
                     .join();
         } catch (CompletionException e) {

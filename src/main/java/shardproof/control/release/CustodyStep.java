@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.api.Request;
 import shardproof.control.proof.ScannedArchive;
 import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.Stakes;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.ListingSnapshot;
 import shardproof.control.tasks.Session;
@@ -28,6 +29,7 @@ import shardproof.ledger.CustodyCommand;
 import shardproof.ledger.Fence;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Outcome;
+import shardproof.log.Log;
 import shardproof.rules.ShardState;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.ActRule;
@@ -144,7 +146,7 @@ final class CustodyStep {
                     .map(claim -> grant(claim, now, stamp))
                     .toList();
             if (grants.isEmpty()) {
-                return Futures.done();
+                return claims.isEmpty() ? Futures.done() : requireNoRecovery();
             }
             List<Obligation> added = Lists.transform(grants, CustodyCommand.Grant::obligation);
             List<Integer> shards = Lists.transform(added, Obligation::shard);
@@ -154,6 +156,7 @@ final class CustodyStep {
                     moved.thenCompose(homes -> ScannedArchive.remaindersOf(session, listing, added, homes));
             return CompletableFuture.allOf(moved, cautions, remainders)
                     .thenCompose(known -> lists.find(added))
+                    .thenCompose(voids -> requireNoRecovery().thenApply(current -> voids))
                     .thenCompose(voids -> passing.get().equals(claims)
                             ? session.attempt(new CustodyCommand.Owe(
                                             session.job.name(),
@@ -172,6 +175,11 @@ final class CustodyStep {
                             : completedFuture(false))
                     .thenCompose(settled -> settled ? Futures.done() : attempt(listing, passing));
         });
+    }
+
+    /** Comes after every other fact, since a run or a gate can outlast a recovery, whose ledger would lack this record. */
+    private CompletableFuture<Void> requireNoRecovery() {
+        return session.environment.onLoop(Stakes.requireNoRecovery(session.log, Log.Stake.DELETION));
     }
 
     private List<Heir> sharedHeirs(List<Obligation> added) {

@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.PrivateFiles;
 import shardproof.log.BatchingLog;
 import shardproof.log.FolderLock;
@@ -22,6 +24,7 @@ public final class LocalLog implements Log, AutoCloseable {
     private final BatchingLog calls;
     private final AtomicBoolean closed = new AtomicBoolean();
     private final AtomicReference<Runnable> beforeReply = new AtomicReference<>(() -> {});
+    private volatile @Nullable RollbackWitness witness;
 
     private LocalLog(Path folder, FolderLock lock, LedgerFile file, Machine machine) {
         this.lock = lock;
@@ -55,6 +58,19 @@ public final class LocalLog implements Log, AutoCloseable {
     /** From now on, the step runs whenever entries have been committed and applied, before they are answered. */
     public void beforeEachReply(Runnable step) {
         beforeReply.set(step);
+    }
+
+    /** From now on, no deletion rests on this log while the witness could miss a rollback. */
+    public void witnessedBy(RollbackWitness given) {
+        witness = given;
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> ruleOutRecovery(Stake stake) {
+        return CompletableFuture.completedFuture(Optional.ofNullable(witness)
+                .filter(_ -> stake == Stake.DELETION)
+                .flatMap(RollbackWitness::gap)
+                .map(cause -> "a rollback of the state could go unnoticed, since " + cause + "."));
     }
 
     @Override
