@@ -88,4 +88,4 @@ snapshot had under 2 KB, and the test passed only on padded entries that followe
 
 `LeaderLosesInputTest.aFollowerThatIsDownHoldsUpNoPin` failed once, after control nodes had begun to hold their first election at once. It waited for a leader, and then stopped a follower.
 The third node had not yet joined, so it had an empty disk and no mark, and rightly waited for the stopped one: nothing tells it from a node that has lost its disk. Two of three nodes were thus out, where the test means one.
-It now waits until every node is healthy. Its fault, its assertions and its limits are unchanged, and the manual says when a new cluster can lose a node.
+For one release it waited until every node was healthy. It is back as it was, since [the product now does that waiting](bugs/new-cluster-cannot-lose-a-node.md).

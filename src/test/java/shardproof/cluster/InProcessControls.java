@@ -1,10 +1,7 @@
 package shardproof.cluster;
 
-import static java.net.HttpURLConnection.HTTP_OK;
-
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,7 +12,6 @@ import shardproof.api.Api;
 import shardproof.api.Role;
 import shardproof.cluster.http.ControlTransport;
 import shardproof.cluster.http.Exchange;
-import shardproof.cluster.http.Routes;
 import shardproof.store.Store;
 
 /** Real control nodes in this process, each with a store of its own. */
@@ -69,21 +65,6 @@ public final class InProcessControls implements AutoCloseable {
             return urls.indexOf(String.valueOf(finder.find(Duration.ofMinutes(1))));
         } catch (InterruptedException e) {
             throw new IllegalStateException(e);
-        }
-    }
-
-    /** A new cluster can have a leader before that, and a node that has never joined counts as down. */
-    public boolean haveAllJoined() {
-        var transport = new ControlTransport(credentials.of(Role.READER));
-        try {
-            for (String url : urls) {
-                if (transport.get(URI.create(url), Routes.HEALTH).status() != HTTP_OK) {
-                    return false;
-                }
-            }
-            return true;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 

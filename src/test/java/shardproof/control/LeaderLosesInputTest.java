@@ -38,7 +38,7 @@ class LeaderLosesInputTest extends OnSite {
     @BeforeEach
     void start() throws IOException {
         controls = new InProcessControls(site.path("cluster"), stores);
-        Site.await(controls::haveAllJoined);
+        var _ = controls.leader();
         Api api = controls.api(Role.OPERATOR);
         site.use(api);
         for (String name : List.of("first", "second")) {

@@ -43,7 +43,7 @@ public record Marks(
     }
 
     /** Those of the nodes that have no complete mark. */
-    List<String> lacking(List<String> names) {
+    public List<String> lacking(List<String> names) {
         return names.stream().filter(name -> of(name).term() == null).toList();
     }
 

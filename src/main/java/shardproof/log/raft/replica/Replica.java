@@ -33,7 +33,7 @@ import shardproof.log.raft.ratis.RatisServer;
  */
 final class Replica implements AutoCloseable {
     private final String name;
-    private final List<String> others;
+    private final List<String> names;
     private final UUID run = UUID.randomUUID();
     private final ReplicaFolder folder;
     private final Epoch epoch;
@@ -61,7 +61,7 @@ final class Replica implements AutoCloseable {
             long minSnapshotGapBytes)
             throws IOException {
         this.name = config.name();
-        this.others = config.others();
+        this.names = config.names();
         this.folder = folder;
         this.epoch = folder.member().epoch();
         this.marks = marks;
@@ -84,6 +84,11 @@ final class Replica implements AutoCloseable {
 
     RatisServer ratis() {
         return ratis;
+    }
+
+    /** Those of all nodes. */
+    List<String> names() {
+        return names;
     }
 
     Epoch epoch() {
@@ -142,7 +147,8 @@ final class Replica implements AutoCloseable {
 
     /** Those that gave no answer at the last poll. */
     List<String> absentPeers() {
-        List<String> absent = new ArrayList<>(others);
+        List<String> absent = new ArrayList<>(names);
+        absent.remove(name);
         peerStates.forEach(peer -> absent.remove(peer.name()));
         return absent;
     }

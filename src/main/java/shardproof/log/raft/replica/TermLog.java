@@ -92,6 +92,9 @@ final class TermLog implements Log, AutoCloseable {
         RatisServer ratis = replica.ratis();
         if (!machine.hasRecorded(replica.epoch())) {
             recoveries.waitOutEarlierEpochs(running);
+        } else if (ratis.lastChange().equals(Position.EMPTY)) {
+            FirstTerm.awaitMarksOf(
+                    replica.names(), marks, () -> replica.isOpen() && ratis.leads(term) && running.getAsBoolean());
         }
         List<byte[]> opening = machine.openingEntries(replica.epoch());
         // Ratis has committed an entry of its own in this term.
