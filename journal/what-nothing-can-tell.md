@@ -32,4 +32,4 @@ That one is a choice too: an erasure could reach no other month, at the price of
 | The store hides an archive file from every listing. | Only a request for its exact name would show it, and nothing gives that name. |
 | A file's bytes change under the same version. | Its listing equals that of an unchanged file. Only reading it again shows the change, which is what an audit does. See [skipping files](skipping-files.md). |
 | All old control nodes run on through a recovery. | While they reach neither the work store nor a recovered node, they see what a sound cluster sees during an outage of its store. Silencing both is possible, so this one is a choice. See [the lease](epoch-lease.md). |
-| A control node's disk predates a revocation. | If the work store has lost its notice too, and no sound node answers, all that the node can reach is as it was before the revocation. See [the notices](what-a-store-can-hide.md#notices-of-revocations). |
+| A control node's disk predates a revocation. | If the work store has gone back too, or never took the notice, and no sound node answers, all that the node can reach is as it was before the revocation. See [the notices](what-a-store-can-hide.md#notices-of-revocations). |

@@ -1,4 +1,4 @@
-# An old disk beside a wiped work store accepts a revoked node (open)
+# An old disk beside a wiped work store accepted a revoked node
 
 **Found by** a review of the manual's risks (a model).
 
@@ -6,8 +6,15 @@
 
 **Cause.** A listing without notices passed for the news that nobody is revoked.
 
-**A fix that was undone.** A node that has caught up adds the file `~complete` to its notices, and only a listing with that file counts. Otherwise the node waits for most of its peers or a voucher, as one without a folder does. It stays open if the store went back to before the revocation too, or never took the notice. Demanding peers or a voucher at every start would close that, but then a restart while one of three nodes is down would need an operator.
+**Fix.** The notices count only if the store has just shown a complete high-water mark of every node. Otherwise the node waits for most of its peers or a voucher, as one without a folder does.
+No ordinary restart waits longer, since a node that lacks both its peers and a mark was never admitted.
 
-**Why it was undone.** After a wipe with one node down, the others then asked for a voucher, which cannot open that cluster, and no longer named the missing mark. `SilenceCauseTest` showed it. The fix needs a message that gives both causes.
+**A fix that was undone.** It added a file `~complete` to the notices. After a wipe with one node down, the others then asked for a voucher, which cannot open that cluster, and no longer named the missing mark. `SilenceCauseTest` showed it.
+Two signs of one wipe could also disagree for some seconds, so the marks are now the only one.
 
-**Test.** Two expected failures in `BlankNodeTest`.
+**What stays, and why.** If the store went back to before the revocation too, the node's folder, its list and the store are byte for byte those of a cluster in which nobody was revoked. The one peer that knows is down, and the revoked one can say what a sound one would.
+Refusing it there means refusing every restart while one of three nodes is down, until an operator vouches. A majority would then no longer be enough to run.
+
+**Cost.** A start reads the marks once more. A recovery on a wiped store without the lost nodes needs a voucher for each running node, and not only for those on empty folders.
+
+**Test.** `BlankNodeTest.aWipedWorkStoreDoesNotTellAnOldFolderThatNobodyIsRevoked`, and the expected failure beside it.

@@ -29,6 +29,7 @@ import shardproof.common.BadInputException;
 import shardproof.control.ControlService;
 import shardproof.log.raft.Recovery;
 import shardproof.log.raft.ReplicaConfig;
+import shardproof.log.raft.admission.HighWaterMarkStore;
 import shardproof.log.raft.replica.ReplicatedLog;
 import shardproof.store.Store;
 import shardproof.store.Stores;
@@ -114,27 +115,26 @@ public final class ControlNode implements Closeable {
         var authenticator = new Authenticator(credential);
         String markFolder = new EvidenceStore(store, config.work()).markFolder();
         NodeBackend backend = parts.register(new NodeBackend(name, config, store, authenticator.revoked()));
+        var log = new ReplicaConfig(
+                name,
+                resolve(bound.log()),
+                peers,
+                config.folder().resolve("log"),
+                credential.clusterId(),
+                RELEASE,
+                credential.validFrom(),
+                credential.keyManager(),
+                authenticator.peerTrust(),
+                backend.peerRevocations,
+                store,
+                markFolder,
+                config.recover());
+        backend.notices.beginReading(() -> HighWaterMarkStore.findUnmarked(log));
         WorkStoreCheck.requireWritable(store, markFolder + name + ".started");
         backend.notices.awaitFirstReading();
         // Each takes most of a second to set up its libraries, so the log loads while the HTTPS server starts.
         ApiServer.requireFree(resolve(bound.api()));
-        ReplicatedLog replica = ReplicatedLog.start(
-                new ReplicaConfig(
-                        name,
-                        resolve(bound.log()),
-                        peers,
-                        config.folder().resolve("log"),
-                        credential.clusterId(),
-                        RELEASE,
-                        credential.validFrom(),
-                        credential.keyManager(),
-                        authenticator.peerTrust(),
-                        backend.peerRevocations,
-                        store,
-                        markFolder,
-                        config.recover()),
-                backend.ledger,
-                backend);
+        ReplicatedLog replica = ReplicatedLog.start(log, backend.ledger, backend);
         parts.register(replica::close);
         backend.replica = replica;
         parts.register(ApiServer.start(resolve(bound.api()), credential, authenticator, backend, config.folder()));

@@ -85,7 +85,7 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
                         + config.credential().clusterId() + "/",
                 revoked);
         peerRevocations = new PeerRevocations(
-                config.credential(), peers, revoked, new RecordedRevocations(config.folder()), notices::haveBeenRead);
+                config.credential(), peers, revoked, new RecordedRevocations(config.folder()), notices::unmarked);
         this.name = name;
         this.config = config;
         this.store = store;

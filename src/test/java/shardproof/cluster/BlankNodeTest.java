@@ -141,7 +141,6 @@ class BlankNodeTest {
     }
 
     @Test
-    @KnownBug("a control node whose disk predates a revocation accepts the revoked node if the work store was wiped")
     void aWipedWorkStoreDoesNotTellAnOldFolderThatNobodyIsRevoked() throws IOException, InterruptedException {
         revokeAndRestoreAnOldList();
         Files.write(root.resolve("a/node.revoked"), oldRecord);

@@ -2,10 +2,12 @@ package shardproof.cluster.access;
 
 import com.google.common.collect.Sets;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import shardproof.log.raft.Revocations;
+import shardproof.log.raft.admission.Admission;
 
 /**
  * Control nodes tell each other what their ledgers have revoked, which takes neither a leader nor the work store. A peer's
@@ -14,26 +16,28 @@ import shardproof.log.raft.Revocations;
  * <p>A node without its folder cannot take silence for good news, since the one peer that answers may be the revoked one.
  * It trusts no peer until it is <i>informed</i>: most of the others have sent their names, or a {@link Voucher} has come.
  * A majority recorded each revocation, so most of the others include one that knows. A folder may come from before a
- * revocation, so a node that has one waits too, but for it the {@link RevocationNotices} are enough.
+ * revocation, so a node that has one waits too, but for it the {@link RevocationNotices} are enough, unless the
+ * store has lost a mark, and so may have lost a notice.
  */
 public final class PeerRevocations implements Revocations {
     private final Credential control;
     private final Set<String> others;
     private final RevocationList list;
     private final RecordedRevocations own;
-    private final BooleanSupplier hasReadNotices;
+    private final Supplier<Optional<List<String>>> unmarked;
     private final boolean keptItsFolder;
     private final String challenge;
     private final Set<String> heard = new HashSet<>();
     private boolean informed;
 
+    /** @param unmarked see {@link RevocationNotices#unmarked} */
     public PeerRevocations(
             Credential control,
             Set<String> others,
             RevocationList list,
             RecordedRevocations own,
-            BooleanSupplier hasReadNotices) {
-        this.hasReadNotices = hasReadNotices;
+            Supplier<Optional<List<String>>> unmarked) {
+        this.unmarked = unmarked;
         this.control = control;
         this.others = Set.copyOf(others);
         this.list = list;
@@ -62,22 +66,30 @@ public final class PeerRevocations implements Revocations {
 
     @Override
     public synchronized Optional<String> distrust() {
+        Optional<List<String>> lacking = unmarked.get().filter(_ -> keptItsFolder);
         if (!informed) {
             Optional<Voucher> voucher = control.voucher()
                     .filter(found ->
                             found.answers(challenge, control.authority().getPublicKey()));
             voucher.ifPresent(genuine -> list.add(genuine.revoked()));
             informed = voucher.isPresent()
-                    || (keptItsFolder && hasReadNotices.getAsBoolean())
+                    || lacking.filter(List::isEmpty).isPresent()
                     || 2 * unheard().size() < others.size();
         }
-        return informed
-                ? Optional.empty()
-                : Optional.of((keptItsFolder
-                                ? "This node cannot list the work store to see who has been revoked, and waits for it or for "
-                                : "This node has no record of who is revoked, and waits to hear it from ")
-                        + String.join(", ", Sets.newTreeSet(unheard()))
-                        + ". If it must do without, run 'credentials vouch --challenge " + challenge + "'.");
+        return informed ? Optional.empty() : Optional.of(advice(lacking.orElse(List.of())));
+    }
+
+    private String advice(List<String> lacking) {
+        List<String> absent = unheard().stream().sorted().toList();
+        String vouch = "run 'credentials vouch --challenge " + challenge + "'.";
+        if (!lacking.isEmpty()) {
+            return Admission.withoutMarks(lacking, absent).reason()
+                    + " The store may also have lost who is revoked, so for a recovery without those nodes, " + vouch;
+        }
+        return (keptItsFolder
+                        ? "This node cannot list the work store to see who has been revoked, and waits for it or for "
+                        : "This node has no record of who is revoked, and waits to hear it from ")
+                + String.join(", ", absent) + ". If it must do without, " + vouch;
     }
 
     /**

@@ -7,11 +7,14 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import shardproof.store.PathRange;
@@ -21,6 +24,9 @@ import shardproof.store.Store;
  * An empty file in the work store for each name that the ledger has revoked. A node whose folder and list are both old
  * learns of a revocation here, before a revoked node can pose as its leader. Others can write to the store too, so a
  * notice counts only until the node's own ledger is current, and is never recorded.
+ *
+ * <p>A wiped or unmounted store shows no notice either. So the lack of one is believed only in a store that has just shown
+ * every node's high-water mark, without which no node is admitted in its peers' absence anyway.
  */
 public final class RevocationNotices implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(RevocationNotices.class);
@@ -35,14 +41,22 @@ public final class RevocationNotices implements Closeable {
     private final long startedAtNanos = System.nanoTime();
     private volatile Set<String> recorded = Set.of();
     private volatile boolean current;
-    private volatile boolean read;
+    private volatile @Nullable List<String> unmarked;
 
-    /** Begins to read the notices in the folder, which ends in a slash. */
+    /** Finds the control nodes that have no high-water mark in the store. */
+    public interface MarkSearch {
+        List<String> findUnmarked() throws IOException;
+    }
+
+    /** The folder ends in a slash. */
     public RevocationNotices(Store store, String folder, RevocationList list) {
         this.store = store;
         this.folder = folder;
         this.list = list;
-        var _ = thread.scheduleWithFixedDelay(this::exchange, 0, GAP.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    public void beginReading(MarkSearch marks) {
+        var _ = thread.scheduleWithFixedDelay(() -> exchange(marks), 0, GAP.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** Waits until some seconds after the start at most, since a node must be able to join while the store is down. */
@@ -50,8 +64,9 @@ public final class RevocationNotices implements Closeable {
         var _ = Uninterruptibles.awaitUninterruptibly(tried, GAP.minusNanos(System.nanoTime() - startedAtNanos));
     }
 
-    public boolean haveBeenRead() {
-        return read;
+    /** The nodes whose marks the store lacked when the notices were last read, if they have been. */
+    public Optional<List<String>> unmarked() {
+        return Optional.ofNullable(unmarked);
     }
 
     /** Takes the names of a ledger that has caught up, which the list must already have. */
@@ -65,18 +80,19 @@ public final class RevocationNotices implements Closeable {
         thread.shutdownNow();
     }
 
-    private void exchange() {
+    private void exchange(MarkSearch marks) {
         if (current && recorded.isEmpty()) {
             return;
         }
         try {
+            List<String> lacking = current ? unmarked : marks.findUnmarked();
             Set<String> posted = new HashSet<>();
             store.listing().visit(folder, PathRange.ALL, file -> {
                 posted.add(file.path().substring(folder.length()));
                 return true;
             });
             list.suspect(posted, folder);
-            read = true;
+            unmarked = lacking;
             for (String name : Sets.difference(recorded, posted)) {
                 store.write(folder + name, MemorySegment.ofArray(new byte[0]), Store.Durability.SYNCED);
             }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,6 @@ class PeerRevocationsTest {
                 Set.of("b", "c", "d", "e"),
                 new RevocationList(credential),
                 new RecordedRevocations(root),
-                () -> noticesRead);
+                () -> noticesRead ? Optional.of(List.of()) : Optional.empty());
     }
 }

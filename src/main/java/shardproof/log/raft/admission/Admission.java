@@ -148,10 +148,7 @@ public final class Admission {
         }
         List<String> unmarked = marks.lacking(names);
         if (!unmarked.isEmpty()) {
-            return waitFor(
-                    absent,
-                    "The work store gives no high-water mark of " + String.join(", ", unmarked)
-                            + ", so it cannot show that this disk is current");
+            return withoutMarks(unmarked, absent);
         }
         long term = Math.max(floor.term(), marks.highestTerm(own.epoch())) + HighWaterMarkStore.TERM_MARGIN;
         return new AdmitByMarks(new Floor(term, floor.last()));
@@ -183,6 +180,13 @@ public final class Admission {
     public static String withoutMajority(List<String> absent) {
         return waitFor(absent, "Fewer than a majority of the control nodes are in touch")
                 .reason();
+    }
+
+    public static Wait withoutMarks(List<String> unmarked, List<String> absent) {
+        return waitFor(
+                absent,
+                "The work store gives no high-water mark of " + String.join(", ", unmarked)
+                        + ", so it cannot show that this disk is current");
     }
 
     /** Names the cures, from the least harmful on. */

@@ -85,6 +85,11 @@ public final class HighWaterMarkStore implements AutoCloseable {
         var _ = pruner.scheduleWithFixedDelay(this::prune, 0, TICK.toMillis(), TimeUnit.MILLISECONDS);
     }
 
+    /** Reads the marks once, for a node that may not run its log yet, and returns the nodes without a complete one. */
+    public static List<String> findUnmarked(ReplicaConfig config) throws IOException {
+        return new MarkFiles(config).read().marks().lacking(config.names());
+    }
+
     /** Raises the mark to a committed entry that follows all that this node promised before it last started. */
     public synchronized void raise(Epoch epoch, long term, Position committed) {
         seeTerm(epoch, term);
