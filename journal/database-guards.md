@@ -31,15 +31,15 @@ since they often share an address and license nothing without a script.
 
 For 490,000 rows of 500 bytes on a busy machine, a plain scan took 1.4 to 1.7 s, and one with this checksum 2.4 to 2.7 s, on both servers (two runs each).
 
-MariaDB's guard still cannot see channels. `sql_log_bin = 0` would keep its DROP local, but replicas would keep the table, and break when its name is used again.
-So the release must see that there is no channel, which needs one more right. A channel that is added between the release and the guard stays unseen there.
+MariaDB's guard cannot list channels. `sql_log_bin = 0` would keep its DROP local, but replicas would keep the table, and break when its name is used again.
+So the release must see that there is no channel, which needs one more right. [A later fix](bugs/guard-misses-later-channel.md) shows it a channel that is added afterwards.
 
 ## One spelling
 
 A column whose timestamps are all spelt in one way loses nothing, whichever way that is. But no slice knows the others' spelling, and a top-up cannot know that of deleted rows.
 So there is one fixed spelling. We kept SQL's, which the tests already held.
 
-MySQL's JSON can hold a date that prints as a string does. It is compared as printed, since an export holds only that text.
+MySQL's JSON can hold a date that prints as a string does. At first it was compared as printed, but [it is now refused](bugs/mysql-prints-different-values-alike.md).
 
 ## Dropping beside an application
 
@@ -49,7 +49,7 @@ MySQL's JSON can hold a date that prints as a string does. It is compared as pri
 | Take the last locks with `NOWAIT`. | Steady readers would starve it. |
 | **Keep out only writers, and then try the DROP in turns of a quarter of `deadlock_timeout`.** | Chosen. A session looks for a deadlock only once, after that timeout. So the script also gives up if a holder of the parent already waits for it. |
 
-A cycle through a third session is not seen, and could still choose a victim within one turn.
+Later fixes added [cycles through a third session](bugs/drop-misses-longer-deadlock.md) and [autovacuum](bugs/drop-never-cancels-autovacuum.md).
 
 ## Silence
 

@@ -110,10 +110,7 @@ class ExchangePartitionTest {
                     """.formatted(primary.port);
             try (Connection toReplica = replica.admin("");
                     Statement onReplica = toReplica.createStatement()) {
-                onReplica.execute(
-                        mysql
-                                ? follow.replace("MASTER_", "SOURCE_").replace("MASTER", "REPLICATION SOURCE")
-                                : follow + "; SET GLOBAL gtid_slave_pos = ''");
+                onReplica.execute(mysql ? withNewNames(follow) : follow + "; SET GLOBAL gtid_slave_pos = ''");
             }
             replica.restartMysql();
             onPrimary.execute("INSERT INTO revisions_2024 VALUES (3, 0.5)");
@@ -135,17 +132,23 @@ class ExchangePartitionTest {
                 assertThatThrownBy(() -> drop(onPrimary, release)).isInstanceOf(SQLSyntaxErrorException.class);
                 assertThat(onPrimary.executeUpdate("DELETE FROM revisions_2024"))
                         .isEqualTo(3);
-                if (mysql) {
-                    onReplica.execute(
-                            "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = " + primary.port);
-                    assertThatThrownBy(() -> drop(onReplica, release))
-                            .as("in a circular pair, this would reach the primary")
-                            .isInstanceOf(SQLSyntaxErrorException.class);
-                    onReplica.execute("RESET REPLICA ALL");
-                }
-                drop(onReplica, release);
+                String channel = "CHANGE MASTER TO MASTER_HOST = '127.0.0.1', MASTER_PORT = " + primary.port;
+                onReplica.execute(mysql ? withNewNames(channel) : channel);
+                assertThatThrownBy(() -> drop(onReplica, release))
+                        .as("in a circular pair, this would reach the primary")
+                        .isInstanceOf(SQLSyntaxErrorException.class);
+                onReplica.execute("RESET REPLICA ALL");
+                drop(
+                        onReplica,
+                        mysql
+                                ? release
+                                : Manual.bash(commands, work, passwords()).expect(0));
             }
         }
+    }
+
+    private static String withNewNames(String statement) {
+        return statement.replace("MASTER_", "SOURCE_").replace("MASTER", "REPLICATION SOURCE");
     }
 
     private static String grant(Product product) {

@@ -13,6 +13,7 @@ import java.sql.SQLSyntaxErrorException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -108,6 +109,87 @@ class GuardedDropTest {
         assertDrops(guard);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"MYSQL", "MARIADB"})
+    void aChannelThatIsAddedWhileTheRowsAreCheckedKeepsTheTable(Product product) throws Exception {
+        boolean mysql = product == Product.MYSQL;
+        try (var own = DatabaseServer.ownMysql(product)) {
+            create(own, CREATE);
+            List<String> halves = Splitter.on("EXECUTE guarded;").limit(2).splitToList(guard());
+            try (var toClient = server.admin(schema);
+                    var client = toClient.createStatement()) {
+                client.execute(halves.getFirst() + "EXECUTE guarded");
+                sql(
+                        "",
+                        (mysql
+                                        ? "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = %d FOR CHANNEL 'back'"
+                                        : "CHANGE MASTER 'back' TO MASTER_HOST = '127.0.0.1', MASTER_PORT = %d; FLUSH STATUS")
+                                .formatted(own.port));
+
+                assertThatThrownBy(() -> client.execute(halves.getLast().strip()))
+                        .hasMessageContaining("that the release read");
+            }
+
+            sql("", mysql ? "RESET REPLICA ALL" : "RESET SLAVE 'back' ALL");
+            assertDrops(guard());
+        }
+    }
+
+    @Test
+    void aChangeThatTheServerDoesNotPrintKeepsTheTable() throws Exception {
+        String sound = "REPLACE INTO revisions_2024 VALUES (1, NULL, NULL), (2, 1, '[\"2024-01-01\"]')";
+        create(
+                DatabaseServer.shared(Product.MYSQL),
+                "CREATE TABLE revisions_2024 (id int PRIMARY KEY, flags enum('', 'a'), doc json);" + sound);
+        String guard = guard();
+        for (String change : List.of(
+                "flags = 'no label'",
+                "doc = JSON_ARRAY(DATE '2024-01-01')",
+                "doc = JSON_SET(doc, '$[0]', DATE '2024-01-01')")) {
+            sql(schema, "UPDATE IGNORE revisions_2024 SET " + change + " WHERE id = 2");
+            assertKeepsTheTable(schema, guard);
+            sql(schema, "DELETE FROM revisions_2024;" + sound);
+        }
+        assertDrops(guard);
+    }
+
+    @Test
+    void aPreparedTransactionWithoutASessionKeepsTheTable() throws Exception {
+        create(DatabaseServer.shared(Product.MARIADB), CREATE);
+        String guard = guard();
+        sql(schema, "XA START 'late'; INSERT INTO revisions_2024 (id) VALUES (99); XA END 'late'; XA PREPARE 'late'");
+        await("NOT EXISTS (SELECT * FROM information_schema.processlist WHERE db = '" + schema + "')");
+        try (var threads = Executors.newSingleThreadExecutor()) {
+            var committing = threads.submit(() -> {
+                await("EXISTS (SELECT * FROM information_schema.processlist WHERE db = '" + schema
+                        + "' AND time > 0 AND info REGEXP '^ *(LOCK|DROP) TABLE')");
+                sql("", "XA COMMIT 'late'");
+                return null;
+            });
+            assertKeepsTheTable(schema, "SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ;" + guard);
+            committing.get();
+        }
+
+        sql(schema, "DELETE FROM revisions_2024 WHERE id = 99");
+        assertDrops(guard);
+    }
+
+    /** This member has no provider, and so no others. The guard cannot tell. */
+    @Test
+    void aMemberOfGaleraDropsOnlyATableThatNoMemberCanWrite() throws Exception {
+        try (var own = DatabaseServer.ownMysql(
+                Product.MARIADB, "--wsrep-on=ON", "--wsrep-provider=none", "--binlog-format=ROW")) {
+            create(own, CREATE);
+            String guard = guard();
+            for (String trigger :
+                    Manual.blocks("databases.md", "sql").get(1).lines().toList()) {
+                assertKeepsTheTable(schema, guard);
+                sql(schema, trigger);
+            }
+            assertDrops(guard);
+        }
+    }
+
     @Test
     void aReleaseAfterARestartNamesTheRestartedServer() throws Exception {
         try (var own = DatabaseServer.ownMysql(Product.MARIADB)) {
@@ -190,6 +272,13 @@ class GuardedDropTest {
                 .isInstanceOf(SQLSyntaxErrorException.class)
                 .hasMessageContaining("that the release read");
         sql(in, "SELECT 1 FROM revisions_2024");
+    }
+
+    private void await(String condition) throws Exception {
+        sql(
+                "",
+                "BEGIN NOT ATOMIC DECLARE turn int DEFAULT 0; WHILE turn < 300 AND NOT (" + condition
+                        + ") DO SET turn = turn + 1 + SLEEP(0.2); END WHILE; END");
     }
 
     private void sql(String in, String statements) throws Exception {

@@ -130,8 +130,7 @@ final class ColumnBinding {
             // The text of jsonb follows its version.
             String sent = nullText != null && format == WireFormat.JSONB ? "\1" + nullText : nullText;
             return field(
-                    position,
-                    dialect.requireWhole(stored.type(), TEXTS.contains(format) ? withNull(sent, direct) : direct));
+                    position, dialect.requireWhole(stored, TEXTS.contains(format) ? withNull(sent, direct) : direct));
         }
         Dialect.ComputedField converted = dialect.convert(stored, column);
         if (converted == null) {

@@ -1,7 +1,6 @@
 package shardproof.input.database;
 
 import java.io.IOException;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -58,11 +57,7 @@ public final class Database implements AutoCloseable {
 
     /** Names the very table and server that the address now leads to. */
     public String origin(DatabaseTable table) throws InputException {
-        return locked(table, sql -> origin(sql, table));
-    }
-
-    private String origin(Sql sql, DatabaseTable table) throws SQLException {
-        return String.join(" ", dialect.origin(sql, table));
+        return locked(table, sql -> String.join(" ", dialect.origin(sql, table)));
     }
 
     /** Takes the name as SQL spells it, and refuses a table whose rows cannot all be read. */
@@ -108,7 +103,8 @@ public final class Database implements AutoCloseable {
         return selection.range() == null
                 || locked(selection, COUNT_TIMEOUT, sql -> {
                     dialect.avoidIndexes(sql);
-                    return sql.rows("SELECT 1 FROM " + dialect.from(selection.table()) + " LIMIT 1 OFFSET " + rows)
+                    return sql.rows("SELECT 1 FROM " + dialect.from(selection.table()) + sql.where("TRUE")
+                                    + " LIMIT 1 OFFSET " + rows)
                             .isEmpty();
                 });
     }
@@ -225,11 +221,15 @@ public final class Database implements AutoCloseable {
                         Code.FILE_CHANGED,
                         "the definition of " + selection.table().label() + " has changed since it was inspected");
             }
-            if (expectedOrigin != null && !expectedOrigin.equals(origin(sql, selection.table()))) {
+            if (expectedOrigin == null) {
+                return step.run(sql);
+            }
+            List<String> origin = dialect.origin(sql, selection.table());
+            if (!expectedOrigin.equals(String.join(" ", origin))) {
                 Refusal moved = selection.table().moved();
                 throw new InputException(moved.code(), moved.reason());
             }
-            return step.run(sql);
+            return step.run(new Sql(sql.connection(), dialect.isServer(origin.getFirst())));
         });
     }
 }

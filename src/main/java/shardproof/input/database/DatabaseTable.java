@@ -72,7 +72,8 @@ public record DatabaseTable(
     }
 
     void requireReadable(DatabaseColumn column) throws InputException {
-        if (!column.type().readable()) {
+        // MariaDB sends both 1970 and 2070 as 70.
+        if (!column.type().readable() || column.declared().equals("year(2)")) {
             throw new InputException(
                     Code.DATABASE_UNSUPPORTED,
                     "the column " + FileFault.quote(column.name()) + " of " + label() + " has the type "

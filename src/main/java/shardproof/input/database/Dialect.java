@@ -22,6 +22,8 @@ import shardproof.row.Values;
 
 /** All that differs between engines. In every statement, the table has the alias {@code t}. */
 abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
+    static final String OTHER_SERVER = "21000";
+
     /** A field that the server computes from a column. */
     record ComputedField(String sql, DatabaseType type) {}
 
@@ -63,7 +65,10 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
         return position(sql);
     }
 
-    /** The server's own ids for itself and for a locked table. A copy of either has others, unless it is a standby. */
+    /** See {@link Sql#sameServer}. On another server the subquery has two rows, which is the error {@link #OTHER_SERVER}. */
+    abstract String isServer(String name);
+
+    /** The server's own ids for itself and for a locked table, of which {@link #isServer} takes the first. A copy of either has others, unless it is a standby. */
     abstract List<String> origin(Sql sql, DatabaseTable table) throws SQLException;
 
     /** Why the server may lack writes to the table, and what to do. Null if it shows that no other server feeds it. */
@@ -85,8 +90,8 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
     /** Another form of a column whose own cannot be read as the job's type, if there is one that loses nothing. */
     abstract @Nullable ComputedField convert(DatabaseColumn stored, Column wanted);
 
-    /** The same decoder, which first refuses a value that {@link #fetch} could not get. */
-    FieldDecoder requireWhole(DatabaseType stored, FieldDecoder decoder) {
+    /** The same decoder, which first refuses a value that {@link #fetch} could not get whole. */
+    FieldDecoder requireWhole(DatabaseColumn stored, FieldDecoder decoder) {
         return decoder;
     }
 

@@ -101,37 +101,10 @@ public final class GuardScript {
                                 + content.rows(),
                         "the table holds rows that were not certified"))
                 .append(requireSameName())
-                .append(drop())
+                .append(PoliteDrop.statements(table))
                 .append(require("NOT EXISTS (SELECT FROM pg_class WHERE oid = guard.locked)", RENAMED))
                 .append("RAISE NOTICE 'shardproof: dropped the table';\n");
         return header("Drops a table with") + block(body.toString());
-    }
-
-    /**
-     * A DROP needs the partition's parent, which the application locks first. So it never waits for long enough to be part of
-     * a deadlock, and gives up if a session that holds one of its locks is waiting for it.
-     */
-    private String drop() {
-        String waiting = tree + "SELECT FROM pg_locks WHERE granted AND relation IN " + PostgresSql.FAMILY
-                + "\n  AND pg_backend_pid() = ANY (pg_blocking_pids(pid))";
-        return """
-            PERFORM pg_catalog.set_config('lock_timeout', LEAST(setting::int / 4 + 1, 250)::text, true)
-            FROM pg_settings WHERE name = 'deadlock_timeout';
-            FOR attempt IN 1..61 LOOP
-              IF attempt > 60 OR EXISTS (
-            %s
-              ) THEN
-                RAISE EXCEPTION 'shardproof: the table is in use, and is left as it was'
-                  USING HINT = 'Run the script again. If the table is a partition, first run ALTER TABLE parent DETACH PARTITION name CONCURRENTLY.';
-              END IF;
-              BEGIN
-                DROP TABLE %s;
-                EXIT;
-              EXCEPTION WHEN lock_not_available THEN
-                PERFORM pg_catalog.pg_sleep(0.25);
-              END;
-            END LOOP;
-            """.formatted(waiting.indent(4).stripTrailing(), tableName);
     }
 
     private String header(String verb) {

@@ -26,9 +26,14 @@ public final class GuardSum {
         return sum == null ? server.identifier() : server.identifier() + " " + rows + " " + sum;
     }
 
-    /** A FLOAT's own text has only six digits. */
+    /** A FLOAT's own text has only six digits, and {@link MysqlValues} says what other texts lack. JSON stores a date in fewer bytes than its string. */
     private static String hash(DatabaseColumn column) {
-        return "IFNULL(SHA2(t." + MysqlDialect.identifier(column.name())
-                + (column.type().format() == WireFormat.FLOAT ? " * 1e0" : "") + ", 256), '-')";
+        String whole = switch (column.type().name()) {
+            case "float", "double" -> "# * 1e0";
+            case "enum", "set" -> "CONCAT(# | 0, SHA2(#, 256))";
+            case "json" -> "CONCAT(JSON_STORAGE_SIZE(#) - JSON_STORAGE_FREE(#), SHA2(#, 256))";
+            default -> "#";
+        };
+        return "IFNULL(SHA2(" + whole.replace("#", "t." + MysqlDialect.identifier(column.name())) + ", 256), '-')";
     }
 }

@@ -22,11 +22,11 @@ final class LargeObjects {
         DatabaseTable table = selection.table();
         Dialect dialect = Dialect.of(table.engine());
         String query = """
-                SELECT 1 FROM %s WHERE EXISTS (SELECT FROM pg_largeobject_metadata) AND %s
+                SELECT 1 FROM %s%s AND EXISTS (SELECT FROM pg_largeobject_metadata)
                   AND EXISTS (SELECT FROM pg_largeobject_metadata m WHERE m.oid = ANY (%s)) LIMIT 1
                 """.formatted(
                         dialect.from(table),
-                        dialect.where(selection, KeySlice.ALL),
+                        sql.where(dialect.where(selection, KeySlice.ALL)),
                         PostgresValues.oids(column.type(), dialect.reference(column)));
         if (!sql.rows(query).isEmpty()) {
             throw DatabaseTable.unsupported(

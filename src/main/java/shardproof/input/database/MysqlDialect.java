@@ -29,7 +29,6 @@ import shardproof.input.InputException;
 import shardproof.job.DatabaseUrl;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
-import shardproof.row.InvalidValueException;
 
 /** MySQL and MariaDB, read by the binary protocol. The driver interprets nothing but numbers. */
 final class MysqlDialect extends Dialect {
@@ -40,9 +39,11 @@ final class MysqlDialect extends Dialect {
     private static final int LAST_YEAR = 9_999;
     private static final int FETCH_ROWS = 64;
 
+    private static final String SERVER_NAME =
+            "CONCAT_WS(' ', @@hostname, @@port, @@server_id /*!50700 , @@server_uuid */)";
+
     /** The manual's guarded DROP computes the same. Only the start time in UUID_SHORT tells a clone apart. MariaDB skips the comment. */
-    private static final String IDENTIFIER =
-            "CONCAT_WS(' ', @@hostname, @@port, @@server_id /*!50700 , @@server_uuid */, UUID_SHORT() >> 24)";
+    private static final String IDENTIFIER = "CONCAT_WS(' ', " + SERVER_NAME + ", UUID_SHORT() >> 24)";
 
     /** The server spells these, since drivers turn a zero date into NULL and move times between zones. */
     private static final Set<String> SPELLED =
@@ -50,9 +51,6 @@ final class MysqlDialect extends Dialect {
 
     /** These are ordered by their numbers, but would be compared with a text by their labels. */
     private static final Set<String> NUMBERED = Set.of("enum", "set", "bit");
-
-    /** It gives no bytes for these. */
-    private static final Set<String> UNKNOWN_TO_THE_DRIVER = Set.of("json", "vector");
 
     /** A lack of memory, threads or connections; a lock or a timeout; a changed definition; a server that is offline or has dropped its client. */
     private static final Set<Integer> OUTAGES =
@@ -171,7 +169,7 @@ final class MysqlDialect extends Dialect {
     ServerPosition position(Sql sql) throws SQLException {
         String log = version(sql).isMariaDBServer() ? "@@gtid_current_pos" : "@@gtid_executed";
         List<String> row = sql.rows("SELECT @@version, IF(@@read_only OR @@innodb_read_only, 'true', 'false'), "
-                        + IDENTIFIER + ", " + log)
+                        + IDENTIFIER + ", " + log + " FROM DUAL" + sql.where("TRUE"))
                 .getFirst();
         return new ServerPosition(row.get(0), row.get(2), Boolean.parseBoolean(row.get(1)), row.get(3));
     }
@@ -182,13 +180,22 @@ final class MysqlDialect extends Dialect {
         ServerPosition server = position(sql);
         String names = String.join(" ", describe(sql, table, "HEX(table_schema), HEX(table_name)"));
         return new ServerPosition(
-                server.version(), server.identifier() + " " + names, server.readOnly(), server.logPosition());
+                server.version(),
+                server.identifier() + MysqlReplication.changesOfChannels(sql, version(sql)) + " " + names,
+                server.readOnly(),
+                server.logPosition());
+    }
+
+    @Override
+    String isServer(String name) {
+        return "(SELECT 1 UNION ALL SELECT 1 FROM DUAL WHERE CAST(" + SERVER_NAME + " AS BINARY) <> " + text(name)
+                + ")";
     }
 
     /** InnoDB's id of a table needs the right PROCESS. The {@link GuardSum} makes up for it. */
     @Override
     List<String> origin(Sql sql, DatabaseTable table) throws SQLException {
-        return describe(sql, table, IDENTIFIER + ", CAST(create_time AS CHAR)");
+        return describe(sql, table, SERVER_NAME + ", " + IDENTIFIER + ", CAST(create_time AS CHAR)");
     }
 
     private static List<String> describe(Sql sql, DatabaseTable table, String fields) throws SQLException {
@@ -220,8 +227,8 @@ final class MysqlDialect extends Dialect {
         boolean partitioned = describe(sql, table, "create_options").getFirst().contains("partitioned");
         return Long.parseLong(sql.values(
                         partitioned
-                                ? "SELECT COUNT(IF(" + condition + ", 1, NULL)) FROM " + from(table)
-                                : "SELECT COUNT(*) FROM " + from(table) + " WHERE " + condition)
+                                ? "SELECT COUNT(IF(" + condition + ", 1, NULL)) FROM " + from(table) + sql.where("TRUE")
+                                : "SELECT COUNT(*) FROM " + from(table) + sql.where(condition))
                 .getFirst());
     }
 
@@ -237,7 +244,7 @@ final class MysqlDialect extends Dialect {
                 + (computed.isEmpty() ? "" : ", " + Sql.list(computed, ComputedField::sql));
         // After a failure the connection is dropped, since closing the statement would read the rest of its rows.
         PreparedStatement statement =
-                sql.connection().prepareStatement("SELECT " + fields + " FROM " + from(table) + " WHERE " + condition);
+                sql.connection().prepareStatement("SELECT " + fields + " FROM " + from(table) + sql.where(condition));
         statement.setFetchSize(FETCH_ROWS);
         ResultSet result = statement.executeQuery();
         var row = new RowRecord(table, computed.size());
@@ -278,9 +285,9 @@ final class MysqlDialect extends Dialect {
     /** A function gives NULL for a result that is larger than a packet, so strings are fetched as they are. */
     private String fetched(DatabaseColumn column) {
         String value = reference(column);
-        if (UNKNOWN_TO_THE_DRIVER.contains(column.type().name())) {
-            // No value of these types is empty, so that marks one which is too large to cast.
-            return "IF(%s IS NULL, NULL, IFNULL(CAST(%s AS BINARY), X''))".formatted(value, value);
+        String marked = MysqlValues.fetched(column, value);
+        if (marked != null) {
+            return marked;
         }
         return switch (column.type().format()) {
             case UNSIGNED -> "CAST(" + value + " AS SIGNED)";
@@ -291,16 +298,8 @@ final class MysqlDialect extends Dialect {
     }
 
     @Override
-    FieldDecoder requireWhole(DatabaseType stored, FieldDecoder decoder) {
-        return !UNKNOWN_TO_THE_DRIVER.contains(stored.name())
-                ? decoder
-                : (bytes, at, length, out) -> {
-                    if (length == 0) {
-                        throw new InvalidValueException(
-                                "the value is longer than the server sends. Raise its max_allowed_packet");
-                    }
-                    decoder.decode(bytes, at, length, out);
-                };
+    FieldDecoder requireWhole(DatabaseColumn stored, FieldDecoder decoder) {
+        return MysqlValues.requireWhole(stored, decoder);
     }
 
     @Override
@@ -318,6 +317,8 @@ final class MysqlDialect extends Dialect {
             // No access to the database, to the server, to a table or to a column; an expired password; a locked
             // account.
             case 1044, 1045, 1130, 1698, 1142, 1143, 1820, 1862, 3118, 4151 -> Code.CREDENTIALS;
+            // The number for OTHER_SERVER.
+            case 1242 -> Code.TRY_AGAIN;
             case UNKNOWN_VARIABLE -> Code.DATABASE_UNSUPPORTED;
             // These quote a value.
             case 1300, 1366, 1525 -> Code.VALUE_INVALID;

@@ -55,6 +55,19 @@ final class MysqlReplication {
         }
     }
 
+    /**
+     * What the guard's identifier says of channels. No expression can list MariaDB's before version 11.6, so there the guard
+     * compares the number of statements that could have added one. Ask this before {@link #whyMayLag}.
+     */
+    static String changesOfChannels(Sql sql, ServerVersion version) throws SQLException {
+        return version.isMariaDBServer()
+                ? " "
+                        + sql.rows("SHOW GLOBAL STATUS LIKE 'Com_change_master'")
+                                .getFirst()
+                                .getLast()
+                : "";
+    }
+
     private static boolean hasNewNames(ServerVersion version) {
         return !version.isMariaDBServer() && version.versionGreaterOrEqual(8, 0, 22);
     }

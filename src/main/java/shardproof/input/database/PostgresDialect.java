@@ -36,6 +36,11 @@ final class PostgresDialect extends Dialect {
     private static final String STARTED =
             "pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time())::pg_catalog.int8::pg_catalog.text";
 
+    /** A system's standbys count as one, since they may share an address, and none licenses a deletion without a script. */
+    private static final String SERVER_NAME =
+            "CASE WHEN pg_catalog.pg_is_in_recovery() THEN 'standby' ELSE pg_catalog.encode("
+                    + "pg_catalog.timestamptz_send(pg_postmaster_start_time()), 'hex') END";
+
     /** Connections, conflicts, resources, locks, shutdowns and timeouts. The driver's own failures have no state, or 99999. */
     private static final Pattern OUTAGES = Pattern.compile("(08|40|53|55|57)...|25P0[34]|58030|72000|99999|");
 
@@ -129,7 +134,7 @@ final class PostgresDialect extends Dialect {
                 SELECT current_setting('server_version'), pg_is_in_recovery()::text,
                   CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_lsn() END::text,
                   has_function_privilege('pg_control_system()', 'EXECUTE')::text
-                """).getFirst();
+                """ + sql.where("TRUE")).getFirst();
         String identifier = Boolean.parseBoolean(row.get(3))
                 ? sql.values("SELECT system_identifier FROM pg_control_system()")
                         .getFirst()
@@ -137,12 +142,18 @@ final class PostgresDialect extends Dialect {
         return new ServerPosition(row.get(0), identifier, Boolean.parseBoolean(row.get(1)), row.get(2));
     }
 
-    /** A system's standbys count as one, since they may share an address, and none licenses a deletion without a script. */
+    @Override
+    String isServer(String name) {
+        return "(SELECT TRUE UNION ALL SELECT TRUE WHERE " + SERVER_NAME + " <> " + literal(name) + ")";
+    }
+
     @Override
     List<String> origin(Sql sql, DatabaseTable table) throws SQLException {
-        return sql.rows("""
-                SELECT ?::text, CASE WHEN NOT pg_is_in_recovery() THEN pg_postmaster_start_time()::text END, ?::text::regclass::oid
-                """, position(sql).identifier(), table.qualifiedName()).getFirst();
+        return sql.rows(
+                        "SELECT " + SERVER_NAME + ", ?::text, ?::text::regclass::oid",
+                        position(sql).identifier(),
+                        table.qualifiedName())
+                .getFirst();
     }
 
     @Override
@@ -154,8 +165,8 @@ final class PostgresDialect extends Dialect {
     @Nullable
     String whyMayLag(Sql sql, DatabaseTable table) throws SQLException {
         boolean replica = position(sql).readOnly()
-                || !sql.rows(PostgresSql.tree(table.schema(), table.name())
-                                + "SELECT 1 FROM pg_subscription_rel WHERE srrelid IN " + PostgresSql.FAMILY)
+                || !sql.rows(PostgresSql.tree(table.schema(), table.name()) + "SELECT 1 FROM pg_subscription_rel"
+                                + sql.where("srrelid IN " + PostgresSql.FAMILY))
                         .isEmpty();
         return replica
                 ? "the server is a standby or subscribes to the table, so it may lack some writes."
@@ -175,8 +186,8 @@ final class PostgresDialect extends Dialect {
     @Override
     long count(Sql sql, RowSelection selection) throws SQLException {
         avoidIndexes(sql);
-        return Long.parseLong(sql.values("SELECT pg_catalog.count(*) FROM " + from(selection.table()) + " WHERE "
-                        + where(selection, KeySlice.ALL))
+        return Long.parseLong(sql.values("SELECT pg_catalog.count(*) FROM " + from(selection.table())
+                        + sql.where(where(selection, KeySlice.ALL)))
                 .getFirst());
     }
 
@@ -189,8 +200,8 @@ final class PostgresDialect extends Dialect {
         CopyOut copy = sql.connection()
                 .unwrap(PGConnection.class)
                 .getCopyAPI()
-                .copyOut("COPY (SELECT %s FROM %s WHERE %s) TO STDOUT (FORMAT binary)"
-                        .formatted(fields, from(table), condition));
+                .copyOut("COPY (SELECT %s FROM %s%s) TO STDOUT (FORMAT binary)"
+                        .formatted(fields, from(table), sql.where(condition)));
         var stream = new CopyStream(new RowRecord(table, computed.size()), sink);
         for (byte[] message = copy.readFromCopy(); message != null; message = copy.readFromCopy()) {
             stream.accept(message);
@@ -208,6 +219,7 @@ final class PostgresDialect extends Dialect {
     Code classify(SQLException failure, boolean hasPassword) {
         String state = Objects.requireNonNullElse(failure.getSQLState(), "");
         return switch (state) {
+            case OTHER_SERVER -> Code.TRY_AGAIN;
             case "28000", "28P01", "42501" -> Code.CREDENTIALS;
             // The driver's own answer to a server that asks for a password.
             case "08004" -> hasPassword ? Code.STORE_UNAVAILABLE : Code.CREDENTIALS;

@@ -170,9 +170,13 @@ final class ServerConnection {
                 .findFirst()
                 .orElse("")
                 .replaceAll("\\p{C}", "?");
-        String cause = code == Code.VALUE_INVALID
-                ? "the server cannot send a value or take a bound (SQLSTATE " + failure.getSQLState() + ")"
-                : said.substring(0, Math.min(said.length(), MAX_MESSAGE_CHARACTERS));
+        String cause = switch (code) {
+            case VALUE_INVALID ->
+                "the server cannot send a value or take a bound (SQLSTATE " + failure.getSQLState() + ")";
+            case TRY_AGAIN ->
+                "the statements of one transaction went to different servers. Name the server itself, or turn off its pooler's load balancing for this user";
+            default -> said.substring(0, Math.min(said.length(), MAX_MESSAGE_CHARACTERS));
+        };
         String advice = code == Code.CREDENTIALS
                 ? " (" + FileFault.quote(url.user()) + " needs SELECT on the whole table, and its password in the file"
                         + " that " + url.engine().passwordVariable + " names)"

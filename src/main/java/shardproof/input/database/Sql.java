@@ -12,8 +12,21 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 
-/** Small statements on one connection. */
-record Sql(Connection connection) {
+/**
+ * Small statements on one connection.
+ *
+ * @param sameServer a condition that raises an error on any other server than the one which the read must come from
+ */
+record Sql(Connection connection, String sameServer) {
+    Sql(Connection connection) {
+        this(connection, "TRUE");
+    }
+
+    /** A pooler may send each statement of a transaction to another server, so every query on which a read rests has this clause. */
+    String where(String condition) {
+        return " WHERE " + sameServer + " AND " + condition;
+    }
+
     void execute(String text) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             statement.setEscapeProcessing(false);

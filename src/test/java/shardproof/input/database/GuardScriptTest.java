@@ -205,6 +205,61 @@ class GuardScriptTest extends OnDatabase {
     }
 
     @Test
+    void aReaderThatWaitsBehindAWriterGoesFirstToo() throws Exception {
+        try (Connection toWriter = server.admin(name)) {
+            var writer = new Sql(toWriter);
+            writer.execute("BEGIN; SELECT pg_advisory_xact_lock(1)");
+            admin.execute("BEGIN; TABLE ONLY notes");
+            // Both wait before the script starts. If it did not give way, its 60 turns would outlast the timeout.
+            FutureTask<Result> running = inBackground(() -> run("""
+                    BEGIN; LOCK old IN SHARE ROW EXCLUSIVE MODE;
+                    DO 'BEGIN WHILE (SELECT count(*) FROM pg_locks WHERE NOT granted) < 2 LOOP PERFORM pg_sleep(0.01); END LOOP; END';
+                    SET LOCAL statement_timeout = '14s';
+                    """ + drop));
+            await(admin, "SELECT 1 FROM pg_locks WHERE relation = 'old'::regclass AND mode = 'ShareRowExclusiveLock'");
+            FutureTask<?> writing = inBackground(() -> {
+                writer.execute("DELETE FROM old WHERE id = -1; COMMIT");
+                return null;
+            });
+
+            admin.execute("SELECT pg_advisory_xact_lock(1); COMMIT");
+
+            writing.get();
+            assertThat(running.get().expect(PSQL_SCRIPT_FAILED).err()).contains("the table is in use");
+        }
+    }
+
+    /** The cost settings stand in for a table whose vacuum takes hours. */
+    @ParameterizedTest
+    @ValueSource(strings = {"old", "others", "authors"})
+    void anAutovacuumDoesNotHoldUpADrop(String vacuumed) throws Exception {
+        admin.execute("""
+                CREATE TABLE others PARTITION OF notes DEFAULT;
+                CREATE TABLE authors (id int PRIMARY KEY);
+                ALTER TABLE old ALTER body SET STORAGE EXTERNAL;
+                ALTER TABLE %1$s SET (%2$sautovacuum_vacuum_cost_delay = 100, %2$sautovacuum_vacuum_cost_limit = 1);
+                INSERT INTO others SELECT generate_series(20, 200000);
+                INSERT INTO authors SELECT generate_series(-5, 200000);
+                ALTER TABLE old ADD FOREIGN KEY (id) REFERENCES authors;
+                INSERT INTO old VALUES (-1, repeat('x', 8000000));
+                DELETE FROM old WHERE id = -1
+                """.formatted(vacuumed, vacuumed.equals("old") ? "toast." : ""));
+        try {
+            admin.execute("ALTER SYSTEM SET autovacuum_naptime = 1");
+            admin.execute("SELECT pg_reload_conf()");
+            await(
+                    admin,
+                    "SELECT 1 FROM pg_stat_progress_vacuum, pg_class c WHERE datname = current_database() AND relname = '%s' AND relid = c.%s"
+                            .formatted(vacuumed, vacuumed.equals("old") ? "reltoastrelid" : "oid"));
+
+            assertThat(run(drop).expect(0).err()).contains("dropped the table");
+        } finally {
+            admin.execute("ALTER SYSTEM RESET autovacuum_naptime");
+            admin.execute("SELECT pg_reload_conf(); DROP TABLE notes, authors");
+        }
+    }
+
+    @Test
     void aPublicationThatForwardsNoneOfTheseDeletionsStopsNothing() throws Exception {
         admin.execute("""
                 CREATE PUBLICATION inserts FOR TABLE notes WITH (publish = 'insert, update');

@@ -1,6 +1,8 @@
 package shardproof.input.database;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.math.BigDecimal;
 import java.time.LocalDate;
@@ -22,6 +24,7 @@ import shardproof.format.FileFault;
 import shardproof.format.ReadOptions;
 import shardproof.input.InputException;
 import shardproof.input.database.DatabaseServer.Product;
+import shardproof.reconcile.Digest;
 import shardproof.row.Column;
 import shardproof.row.ColumnVector;
 import shardproof.row.Encoder;
@@ -92,10 +95,7 @@ class StoredValuesPropertyTest extends OnDatabase {
         }
         for (Map.Entry<String, List<String>> sample : samples.entrySet()) {
             List<String> values = sample.getValue();
-            admin.execute("DROP TABLE IF EXISTS sample; CREATE TABLE sample (id int PRIMARY KEY, v " + sample.getKey()
-                    + " NULL); INSERT INTO sample VALUES "
-                    + Sql.list(values, value -> "(" + values.indexOf(value) + ", " + value + ")"));
-            DatabaseTable table = database.inspect("sample");
+            DatabaseTable table = store(sample.getKey(), values);
             assertThat(readDistinct(table, NaturalTypes.of(table).getLast(), values))
                     .as(sample.getKey())
                     .isEqualTo(values.size());
@@ -103,6 +103,51 @@ class StoredValuesPropertyTest extends OnDatabase {
                 readDistinct(table, Column.parse("v", type), values);
             }
         }
+    }
+
+    @Test
+    void aValueThatIsPrintedLikeAnotherIsRefused() throws Exception {
+        assumeTrue(product != Product.POSTGRES);
+        assertOnlyTheFirstAreRead(3, "enum('', 'it''s, a\\\\', 'b')", "1", "2", "3", "'no label'");
+        assertOnlyTheFirstAreRead(3, "enum('a', 'b', 'a')", "'no label'", "1", "2", "3");
+        assertOnlyTheFirstAreRead(2, "enum('😀', '😎') COLLATE utf8mb4_bin", "1", "2");
+        assertOnlyTheFirstAreRead(2, "set('', 'a', 'a')", "0", "2", "1", "3", "4");
+        if (product == Product.MARIADB) {
+            assertOnlyTheFirstAreRead(0, "year(2)", "1970", "2070");
+            return;
+        }
+        for (String typed : List.of("DATE '2024-01-01'", "TIME '01:00'", "TIMESTAMP '2024-01-01 01:00:00'", "X'00'")) {
+            for (String document :
+                    List.of("CAST(%s AS JSON)", "JSON_OBJECT('a', JSON_ARRAY(%s), 'b', 1.00000000000000000001)")) {
+                String value = "CAST(" + typed + " AS JSON)";
+                assertOnlyTheFirstAreRead(
+                        2,
+                        "json",
+                        "NULL",
+                        document.formatted("CAST(CONCAT(" + value + ") AS JSON)"),
+                        document.formatted(value));
+            }
+        }
+
+        admin.execute("DELETE FROM sample WHERE id < 2");
+        assertThatThrownBy(() -> compare("sample", job("v: json"), new Digest(1, 0, 0)))
+                .hasMessageContainingAll("id='2'", "LONGTEXT");
+        String printed = admin.values("SELECT CONCAT(v) FROM sample").getFirst();
+        admin.execute("ALTER TABLE sample MODIFY v LONGTEXT");
+        compare("sample", job("v: json"), certify(job("v: json"), "SELECT 2 AS id, '" + printed + "' AS v"));
+    }
+
+    private void assertOnlyTheFirstAreRead(int count, String type, String... literals) throws Exception {
+        List<String> values = List.of(literals);
+        Column column = Column.parse("v", "string");
+        assertThat(readDistinct(store(type, values), column, values)).as(type).isEqualTo(count);
+    }
+
+    private DatabaseTable store(String type, List<String> values) throws Exception {
+        admin.execute("DROP TABLE IF EXISTS sample; CREATE TABLE sample (id int PRIMARY KEY, v " + type
+                + " NULL); INSERT INTO sample VALUES "
+                + Sql.list(values, value -> "(" + values.indexOf(value) + ", " + value + ")"));
+        return database.inspect("sample");
     }
 
     /** Returns how many of the values are not refused. */
