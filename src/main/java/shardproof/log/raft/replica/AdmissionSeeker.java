@@ -62,7 +62,7 @@ final class AdmissionSeeker {
         owed = null;
         Optional<Admission.Wait> barred = barred(current.state(), first, marks.recent());
         if (barred.isPresent()) {
-            return barred.get();
+            return new Admission.Wait(yielded + barred.get().reason(), false);
         }
         Optional<Floor> afterBarrier = Admission.byBarrier(current.state(), first);
         if (afterBarrier.isPresent()) {

@@ -1,11 +1,14 @@
 package shardproof.log.raft.replica;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.Comparator;
+import java.util.Collections;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static shardproof.log.Log.Stake.ANSWER;
 import static shardproof.log.Log.Stake.DELETION;
 
-import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +28,7 @@ import shardproof.log.raft.replica.TestCluster.Node;
 @Tag("slow")
 class SupersededNodesTest {
     private static final String SUPERSEDED = "recovered without this node";
+    private static final Recovery GIVING_UP_ALL = new Recovery("again", Set.of("control-0", "control-1", "control-2", "epoch:1"));
 
     @TempDir
     Path root;
@@ -89,21 +93,50 @@ class SupersededNodesTest {
                 assertThat(health.open() || health.needsRecovery()).isFalse();
             });
 
-            first.stop();
-            var waited = Stopwatch.createStarted();
-            first.start(new Recovery("again", Set.of("control-0", "control-1", "control-2", "epoch:1")));
+            Node newest = newest(cluster);
+            newest.stop();
+            var unmarkedAtNanos = new AtomicLong(System.nanoTime());
+            newest.start(GIVING_UP_ALL);
             cluster.await("the new epoch's mark", () -> {
+                long lookedAtNanos = System.nanoTime();
                 boolean marked = cluster.nodes.stream()
                         .anyMatch(node -> !cluster.marks(node, 2).isEmpty());
                 if (!marked) {
-                    waited.reset().start();
+                    unmarkedAtNanos.set(lookedAtNanos);
                 }
                 return marked;
             });
             assertThat(cluster.agreed()).containsExactly("verdict", "recovered: again");
-            assertThat(waited.elapsed()).isGreaterThan(EpochLease.WAIT_OUT.minusSeconds(1));
+            assertThat(Duration.ofNanos(System.nanoTime() - unmarkedAtNanos.get()))
+                    .isGreaterThan(EpochLease.WAIT_OUT.minusSeconds(1));
             assertThat(doubt(cluster, DELETION)).isEmpty();
         }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void anOldNodeThatLeavesTheRecoveryToOneWithANewerLogSaysSo() throws IOException {
+        try (var cluster = serving()) {
+            Node behind = cluster.besides(cluster.write()).getFirst();
+            behind.stop();
+            cluster.write("later");
+            cluster.stop();
+            recoverElsewhere(cluster);
+
+            behind.start(GIVING_UP_ALL);
+            cluster.start();
+            behind.awaitDetail("has a newer log, so this node has dropped --recover");
+
+            Node newest = newest(cluster);
+            newest.stop();
+            newest.start(GIVING_UP_ALL);
+            assertThat(cluster.agreed()).containsExactly("verdict", "later", "recovered: again");
+        }
+    }
+
+    /** A leader that is shut may not have sent its last entry to every follower. */
+    private static Node newest(TestCluster cluster) {
+        return Collections.max(cluster.nodes, Comparator.comparing(node -> node.awaitLoaded().ratis().last()));
     }
 
     /** Leaves the mark of a later epoch in the work store. */
