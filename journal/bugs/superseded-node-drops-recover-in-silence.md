@@ -2,7 +2,7 @@
 
 **Found by** the CI, through a test that failed now and then, and traced by a developer (a model).
 
-**How it showed.** `SupersededNodesTest` restarted the first of three superseded nodes with `--recover --lost ...,epoch:1`, and no recovery came in 60 s. The node went on saying only that the cluster had been recovered without it. The failure refused a whole day's work.
+**How it showed.** `SupersededNodesTest` restarted the first of three superseded nodes with `--recover --lost ...,epoch:1`, and no recovery came in 60 s. The node went on saying only that the cluster had been recovered without it.
 
 **Cause.** Two things. A leader that is shut may not have sent its last entry to every follower, so the first node's log was not always the newest. It then rightly left the recovery to the newer node, which the test had not foreseen. And `AdmissionSeeker` put that advice in front of every reason except those that bar a node, so an operator would have waited for ever too.
 

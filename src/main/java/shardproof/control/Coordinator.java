@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import shardproof.control.runtime.Precedence;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -51,6 +52,7 @@ final class Coordinator implements Service {
     private final EvidenceStore evidence;
     private final Intake intake;
     private final Alarms alarms = new Alarms();
+    private final Precedence precedence = new Precedence(alarms);
     private final Audits audits;
     private final Drivers drivers;
     private final CompletableFuture<?> readable;
@@ -66,7 +68,7 @@ final class Coordinator implements Service {
         scheduler.requireAdmission();
         evidence = new EvidenceStore(environment.store(), environment.workFolder());
         intake = new Intake(environment, ledger, log, evidence, alarms);
-        drivers = new Drivers(ledger, state -> new Session(state, environment, ledger, log, scheduler));
+        drivers = new Drivers(ledger, precedence, state -> new Session(state, environment, ledger, log, scheduler));
         audits = new Audits(environment, ledger, intake, alarms, job -> drivers.current(job).session);
         readable = current(() -> found().thenCompose(founded -> discardParts())
                 .thenRun(() -> {
@@ -110,6 +112,7 @@ final class Coordinator implements Service {
             case Request.Read<?> request -> read(() -> views().read(request));
             case Request.Export request -> read(() -> export(request.name()));
             case Request.Context request -> read(() -> context(request.name()));
+            case Request.Verify request when request.release() -> oblige(caller, () -> verify(caller, request, name));
             case Request.Verify request -> change(caller, () -> verify(caller, request, name));
             case Request.Audit request -> change(caller, () -> audit(caller, request));
             case Request.Import request -> change(caller, () -> new Imports(intake).restore(caller, request, name));
@@ -118,9 +121,9 @@ final class Coordinator implements Service {
             case Request.ImportKeys request -> read(() -> new KeyTransfer(environment, ledger).keep(request));
             case Request.Forget request -> change(caller, () -> forget(caller, request.name(), name));
             case Request.Ending request -> change(caller, () -> acts().end(caller, request, name));
-            case Request.Erase request -> change(caller, () -> erase(caller, request, name));
+            case Request.Erase request -> oblige(caller, () -> erase(caller, request, name));
             case Request.Cancel request -> change(caller, () -> cancel(caller.name(), request.name(), name));
-            case Request.Check request -> change(caller, () -> check(caller, request));
+            case Request.Check request -> oblige(caller, () -> check(caller, request));
             case Request.OfFullList<?> request -> change(caller, () -> fullList(caller, request));
             case Request.Poll request -> onLoop(() -> poll(request));
             case Request.Finish request -> onLoop(() -> finish(request));
@@ -211,7 +214,7 @@ final class Coordinator implements Service {
     }
 
     private Acts acts() {
-        return new Acts(environment, ledger, log, new Erasing(environment, ledger, drivers, alarms), intake.removals());
+        return new Acts(environment, ledger, log, new Erasing(environment, ledger, drivers, alarms, precedence), intake.removals());
     }
 
     private CompletableFuture<?> fullList(Caller caller, Request.OfFullList<?> request) {
@@ -314,6 +317,11 @@ final class Coordinator implements Service {
     /** Reads the ledger once it is known to be current, without waiting for the loop. */
     private <T> CompletableFuture<T> read(Supplier<T> view) {
         return log.confirm().thenApplyAsync(current -> view.get(), environment.readers());
+    }
+
+    /** A change that may add obligations, and so void the work of any job's commands. */
+    private <T> CompletableFuture<T> oblige(Caller caller, Supplier<CompletableFuture<T>> step) {
+        return onLoop(precedence::giveWay).thenCompose(turn -> change(caller, step));
     }
 
     /** The log may have kept a request waiting for hours, so it begins only if its caller still waits too. */

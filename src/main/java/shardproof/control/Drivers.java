@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import shardproof.control.runtime.Precedence;
 import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.List;
@@ -23,12 +24,14 @@ import shardproof.ledger.Ledger;
 /** One {@link JobDriver} for each job, replaced when the job's revision changes. Used only on the leader's loop. */
 final class Drivers implements ArchiveTurns {
     private final Ledger ledger;
+    private final Precedence precedence;
     private final WorkingSets workingSets;
     private final Function<JobState, Session> sessions;
     private final Map<String, JobDriver> byJob = new TreeMap<>();
 
-    Drivers(Ledger ledger, Function<JobState, Session> sessions) {
+    Drivers(Ledger ledger, Precedence precedence, Function<JobState, Session> sessions) {
         this.ledger = ledger;
+this.precedence = precedence;
         this.sessions = sessions;
         // Adding up all jobs takes a while, and the sum changes slowly.
         workingSets = new WorkingSets(
@@ -63,7 +66,7 @@ final class Drivers implements ArchiveTurns {
 
     /** Cancels all that the old driver began. */
     JobDriver replace(String job) {
-        JobDriver driver = new JobDriver(sessions.apply(ledger.state(job)), workingSets);
+        JobDriver driver = new JobDriver(sessions.apply(ledger.state(job)), workingSets, precedence);
         driver.session.ofJob = name -> Optional.ofNullable(byJob.get(name)).map(other -> other.session);
         JobDriver old = byJob.put(job, driver);
         if (old != null) {

@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import shardproof.control.runtime.Precedence;
 import com.google.common.collect.Lists;
 import java.util.Collection;
 import java.util.List;
@@ -52,6 +53,7 @@ final class JobDriver {
     final WorkingSets.WorkingSet room;
 
     private final ChangeDetector detector;
+    private final Precedence precedence;
     private @Nullable Verification verification;
     private boolean tidying;
 
@@ -60,7 +62,8 @@ final class JobDriver {
 
     private long ticksSinceListing;
 
-    JobDriver(Session session, WorkingSets workingSets) {
+    JobDriver(Session session, WorkingSets workingSets, Precedence precedence) {
+this.precedence = precedence;
         room = workingSets.new WorkingSet(session);
         this.session = session;
         this.detector = new ChangeDetector(session, room);
@@ -79,7 +82,7 @@ final class JobDriver {
                 || !state.revision().equals(session.revision)) {
             return;
         }
-        Verification started = new Verification(session, detector, runs);
+        Verification started = new Verification(session, detector, runs, precedence.ticket());
         verification = started;
         room.during(() -> started.run(ErasureUpkeep::after))
                 .exceptionallyCompose(failure -> abandon(runs.lastKey(), failure))

@@ -1,5 +1,11 @@
 package shardproof.control;
 
+import shardproof.api.Reply;
+import org.junit.jupiter.api.AfterEach;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -13,8 +19,20 @@ import shardproof.reconcile.Verdict;
 
 /** One counter fences all jobs, so each gate of an unrelated job throws a command's work away. */
 class SharedFenceTest extends OnErasures {
+    private final AtomicInteger passed = new AtomicInteger();
+    private CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
+
+    /** The command has been overtaken, and the gate that then waited for it passes too. */
+    @AfterEach
+    void awaitTheLastGate() {
+        site.store.behave();
+        synchronized (this) {
+            gate.join();
+        }
+        assertThat(passed).hasValueGreaterThan(1);
+    }
+
     @Test
-    @KnownBug("another job's gates starve an erasure")
     void anErasureEndsWhileAnotherJobKeepsPassingTheGate() throws IOException {
         Job other = verifyAnotherJob();
         site.verifyAndRelease();
@@ -24,7 +42,6 @@ class SharedFenceTest extends OnErasures {
     }
 
     @Test
-    @KnownBug("another job's gates starve a verify that has to list extra keys")
     void soDoesARun() throws IOException {
         Job other = verifyAnotherJob();
         site.write(Site.archive(0) + "-9", Row.range(0, 9, 9));
@@ -46,10 +63,24 @@ class SharedFenceTest extends OnErasures {
         return other;
     }
 
+    /** The other job's gate overtakes each such moment, unless it is made to wait. The first has no reason to. */
     private void passTheGate(Job other, WatchedStore.Moment each, String path) {
-        site.store.always(each, path, () -> {
-            site.call(new Request.Check(other, List.of(new Request.Claim(0, null, null)), false));
-            site.call(new Request.Withdraw(other.name(), List.of(0), List.of(), "to pass again", false));
-        });
+        site.store.always(each, path, () -> beginGate(other).join());
+    }
+
+    private synchronized CompletableFuture<Void> beginGate(Job other) {
+        if (gate.state() != Future.State.SUCCESS) {
+            return CompletableFuture.completedFuture(null);
+        }
+        long seconds = passed.get() == 0 ? 60 : 1;
+        gate = CompletableFuture.runAsync(() -> checkAndWithdraw(other), Thread::startVirtualThread);
+        return gate.copy().completeOnTimeout(null, seconds, TimeUnit.SECONDS);
+    }
+
+    private void checkAndWithdraw(Job other) {
+        Reply.Checked checked = site.call(new Request.Check(other, List.of(new Request.Claim(0, null, null)), false));
+        assertThat(checked.outcomes().getFirst().refusal()).isNull();
+        site.call(new Request.Withdraw(other.name(), List.of(0), List.of(), "to pass again", false));
+        passed.incrementAndGet();
     }
 }

@@ -1,5 +1,6 @@
 package shardproof.control.erase;
 
+import shardproof.control.runtime.Precedence;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -58,7 +59,7 @@ import shardproof.task.StoredSelector;
  * Serves {@code erase}. Each job that shares the archive looks for its own obligations, since only its scans know which
  * files have changed. One entry then records the remainders of all. Used only on the leader's loop.
  */
-public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns, Alarms alarms) {
+public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns, Alarms alarms, Precedence precedence) {
     /** An erasure starts again if a file changes, a work object is lost or an obligation arrives under it. */
     private static final int MAX_ATTEMPTS = 8;
 
@@ -66,7 +67,8 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
 
     /** Records the erasure under this id. The request's job must be kept. */
     public CompletableFuture<Reply.Acted> erase(Caller caller, Request.Erase request, String id) {
-        return attempt(caller, request, id, 1);
+        Precedence.Ticket ticket = precedence.ticket();
+return attempt(caller, request, id, ticket, 1).whenComplete((_, _) -> ticket.end());
     }
 
     private @Nullable Refusal refusalOfJobFile(Request.Erase request) {
@@ -93,15 +95,15 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
                         .thenRun(() -> {}));
     }
 
-    private CompletableFuture<Reply.Acted> attempt(Caller caller, Request.Erase request, String id, int attempt) {
+    private CompletableFuture<Reply.Acted> attempt(Caller caller, Request.Erase request, String id, Precedence.Ticket ticket, int attempt) {
 
         return new EarlierActs(environment, ledger)
                 .answer(id, request.job().name())
                 .thenCompose(earlier -> earlier.map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> attemptAnew(caller, request, id, attempt)));
+                        .orElseGet(() -> attemptAnew(caller, request, id, ticket, attempt)));
     }
 
-    private CompletableFuture<Reply.Acted> attemptAnew(Caller caller, Request.Erase request, String id, int attempt) {
+    private CompletableFuture<Reply.Acted> attemptAnew(Caller caller, Request.Erase request, String id, Precedence.Ticket ticket, int attempt) {
         Refusal otherJob = refusalOfJobFile(request);
         if (otherJob != null) {
             return completedFuture(Reply.Acted.refused(otherJob));
@@ -129,7 +131,10 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
                 .thenCompose(unknown -> unknown ? Futures.done() : sweep(log, folder))
                 .thenCompose(swept -> answer)
                 .thenCompose(acted -> acted.map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> attempt(caller, request, id, attempt + 1)));
+                        .orElseGet(() -> {
+boolean hasPrecedence = total.submitted && ticket.overtaken();
+return attempt(caller, request, id, ticket, hasPrecedence ? attempt : attempt + 1);
+}));
     }
 
     /** Completes after the first try. Nothing else knows that no erasure will open with this selector, so it keeps trying. */

@@ -62,6 +62,7 @@ final class Round {
     private final long obligations;
 
     private final Set<Integer> decided = new TreeSet<>();
+    private final Set<Integer> listed = new TreeSet<>();
     private Set<Integer> scope = Set.of();
 
     Round(
@@ -278,6 +279,7 @@ final class Round {
 
     /** A decision that the ledger drops settles nothing, unless it has the same one already. */
     private CompletableFuture<Void> record(List<Decision> entry) {
+ entry.stream().filter(decision -> decision.offences() != null).forEach(decision -> listed.add(decision.shard()));
         return session.attempt(new VerdictCommand.Decide(
                         session.job.name(),
                         entry,
@@ -308,9 +310,9 @@ final class Round {
                         .reduce(Digest.EMPTY, Digest::plus));
     }
 
-    /** Whether any job has gained an obligation since this round began, for which the ledger drops its lists of keys. */
-    boolean isFenced() {
-        return obligations != session.ledger.fence().obligations();
+    /** Whether the ledger may have dropped a list of keys because some job has gained an obligation since this round began. */
+    boolean isOvertaken() {
+        return obligations != session.ledger.fence().obligations() && !decided.containsAll(listed);
     }
 
     private void phase(String name, int shards) {

@@ -1,5 +1,6 @@
 package shardproof.control.verify;
 
+import shardproof.control.runtime.Precedence;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -70,6 +71,7 @@ public final class Verification {
 
     private final Session session;
     private final ChangeDetector detector;
+    private final Precedence.Ticket ticket;
     /** It reads the job's results, so it is made only once the run begins. */
     private final Supplier<Housekeeping> housekeeping;
 
@@ -96,7 +98,8 @@ public final class Verification {
     private int lossRounds;
     private @Nullable String note;
 
-    public Verification(Session session, ChangeDetector detector, SortedMap<Long, Run> waiting) {
+    public Verification(Session session, ChangeDetector detector, SortedMap<Long, Run> waiting, Precedence.Ticket ticket) {
+this.ticket = ticket;
         this.session = session;
         this.detector = detector;
         housekeeping = Suppliers.memoize(() -> new Housekeeping(session));
@@ -127,6 +130,7 @@ public final class Verification {
                         .vouchesFor(afresh ? List.of() : scope())
                         .thenCompose(this::findReviews)))
                 .thenCompose(done -> reviewLists(lists))
+                .whenComplete((_, _) -> ticket.end())
                 .thenCompose(done -> release())
                 .thenCompose(done -> upkeep.after(session, Objects.requireNonNull(lastListing), tidying, caller))
                 .thenCompose(done -> catchUp())
@@ -329,14 +333,15 @@ public final class Verification {
             return Futures.done();
         }
         String map = session.job.mapSha256();
+        boolean hasPrecedence = round.isOvertaken() && ticket.overtaken();
         if (round.unreadable() != null && ++doubtRounds > MAX_DOUBT_ROUNDS) {
             note = round.unreadable();
         } else if (map != null && round.failures.lost.contains(map)) {
             note = "the work store has lost the shard map; verify again to restore it";
         } else if (round.failures.anyLost() && ++lossRounds > MAX_LOSS_ROUNDS) {
             note = "the work store keeps losing objects; check that all nodes share it, and verify again";
-        } else if (!round.failures.anyLost() && ++changedRounds > MAX_CHANGED_ROUNDS) {
-            note = round.isFenced()
+        } else if (!round.failures.anyLost() && !hasPrecedence && ++changedRounds > MAX_CHANGED_ROUNDS) {
+            note = round.isOvertaken()
                     ? "files keep changing, or other shards keep passing the gate; verify again once those have paused"
                     : "files keep changing; pause the writers, and verify again";
         } else {

@@ -1,0 +1,57 @@
+package shardproof.control.runtime;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Lets a command finish whose work the ledger has dropped because an obligation arrived, in any job. While it tries again,
+ * new requests that may add obligations wait. They do so before they hold anything, so nobody waits for them in turn, and
+ * safety rests on the ledger's fence alone. Used only on the leader's loop.
+ */
+public final class Precedence {
+    /** One job's outage must not keep every other job's gate waiting for as long. */
+    static final int LONGEST_TICKS = 300 * Environment.TICKS_PER_SECOND;
+
+    /** Each request that was under way already can overtake the command once. */
+    static final int MAX_LOSSES = 64;
+
+    private final Alarms alarms;
+    private final Set<CompletableFuture<Void>> ahead = new LinkedHashSet<>();
+
+    public Precedence(Alarms alarms) {
+        this.alarms = alarms;
+    }
+
+    /** Completes once the commands that have precedence now have ended. Later ones do not prolong the wait. */
+    public CompletableFuture<Void> giveWay() {
+        return CompletableFuture.allOf(ahead.toArray(CompletableFuture<?>[]::new));
+    }
+
+    public Ticket ticket() {
+        return new Ticket();
+    }
+
+    /** One command's right to precedence, which begins with its first loss. */
+    public final class Ticket {
+        private final CompletableFuture<Void> ended = new CompletableFuture<>();
+        private int losses;
+
+        private Ticket() {}
+
+        /** Notes that the command has been overtaken, and returns whether its next attempt has precedence. */
+        public boolean overtaken() {
+            if (losses++ == 0) {
+                ahead.add(ended);
+                var _ = alarms.after(LONGEST_TICKS).thenRun(this::end);
+            }
+            return losses <= MAX_LOSSES && !ended.isDone();
+        }
+
+        public void end() {
+            ahead.remove(ended);
+            ended.complete(null);
+        }
+    }
+}
