@@ -22,7 +22,7 @@ They are now 2 for all. A home whose files have changed since its last proof is 
 
 The load test of three jobs showed two costs that I had overlooked. Homes were proved one after another, and each home's expiry was asked in 42 tasks, which made 180 tasks for a release.
 Jobs' homes are now proved side by side, in coarser parts. That test's bound on requests leaves out the other archives' listings, which have a bound of their own:
-the release now takes 409 to 417 requests, of which 96 list the two other archives, and the former bound for all was 400.
+the release now takes 409 to 417 requests, of which 96 list the two other archives, and the former bound for all was 400. Once `ChargesTest` held that charge to the real task, it proved too low (19 requests for 23), and the two listings now count 122.
 
 An archive that cannot be proved now stops the gates of all other tables: one that has expired, lies on an unreachable store, or belongs to a trial. The ways out are `retire`, `withdraw` and `--waive`.
 That could teach operators to add `--waive` to every command. It is the reason why a waiver now names its obligations and excuses no others.
@@ -30,7 +30,8 @@ That could teach operators to add `--waive` to every command. It is the reason w
 The fault run showed how often this happens. Its tables lose and regain rows all the time, and each then stopped all others: nine violations of progress. I looked for evidence that
 would tell such a source from a rewrite, and found none. Fewer rows may be a part, other key names may be a rename, and a home that has most of its files may have lost just the ones in the source.
 So the run's operators now waive when a refusal names another table, and its checker demands that this table's archive had changed by then.
-A second model judged that looser than the old test. The cause never ends, so a mended archive that stopped others for good would go unnoticed, and only the table in the refusal is held to a cause.
+A second model judged that looser than the old test. The cause never ended, so a mended archive that stopped others for good would have gone unnoticed, and only the table in the refusal was held to a cause.
+Now a cause ends when the archive has its first files again, and every table that a waiver through the API gives up needs one. The tables of the careless operator and the custodian may lose owed rows for good, so their causes still never end.
 
 Four tests had asserted a guess, each by releasing beside a home that was gone. They now assert the refusal, and then the way out.
 

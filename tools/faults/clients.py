@@ -103,7 +103,8 @@ class HttpClient(Client):
     def _call(self, entry: Json, path: str, body: Json, timeout_s: float, key: str | None = None) -> Json:
         reply = self._api.call(path, body, timeout_s, key)
         if path == "check" and waivers.is_called_for(entry, reply["outcomes"][0].get("refusal")):
-            return self._api.call(path, body | {"waive": waivers.REASON}, timeout_s)
+            reply = self._api.call(path, body | {"waive": waivers.REASON}, timeout_s)
+            waivers.note_given_up(entry, reply)
         return reply
 
     def _paths(self, page: str) -> list[str]:

@@ -319,6 +319,17 @@ def unchanged_table_stops_another(entries: Record) -> None:
     _answered(entries, "check")[-1]["waivedFor"] = "planted"
 
 
+def mended_table_stops_another(entries: Record) -> None:
+    entries[:] = [entry for entry in entries if entry["op"] != "recover"]
+    mended = next(entry["job"] for entry in entries if entry["op"] == "job" and entry["job"].startswith("rewritten"))
+    [entry for entry in _answered(entries, "check") if entry["job"] != mended][-1]["waivedFor"] = mended
+
+
+def waiver_gives_up_an_unchanged_table(entries: Record) -> None:
+    entries[:] = [entry for entry in entries if entry["op"] != "recover"]
+    next(entry for entry in entries if "waivedFor" in entry)["waivers"] = ["planted"]
+
+
 def key_is_logged(entries: Record) -> None:
     _append(entries, {"op": "leak", "what": "planted"})
 
@@ -536,6 +547,8 @@ PLANTS: list[tuple[Callable[[Record], None], str]] = [
     (minority_answers, "no answer without a majority"),
     (certificate_outlives_a_recovery, "a recovery voids all"),
     (full_disk_refuses, "a full disk only stalls"),
+    (mended_table_stops_another, "no refusal without a cause"),
+    (waiver_gives_up_an_unchanged_table, "no refusal without a cause"),
     (table_needs_a_waiver_for_itself, "no refusal without a cause"),
     (unchanged_table_stops_another, "no refusal without a cause"),
     (key_is_logged, "no secret shown"),

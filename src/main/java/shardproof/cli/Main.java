@@ -30,6 +30,7 @@ import shardproof.cli.output.StandardOutput;
 import shardproof.cli.output.Text;
 import shardproof.common.BadInputException;
 import shardproof.common.LostOutputException;
+import shardproof.common.Urls;
 
 /** Chooses the command, and turns its outcome into an exit status. */
 @Command(
@@ -107,7 +108,8 @@ public final class Main {
         // Picocli would look for Groovy and for JDBC's types.
         System.setProperty("picocli.disable.closures", "true");
         System.setProperty("picocli.converters.excludes", "java\\.sql\\..*");
-        Thread.setDefaultUncaughtExceptionHandler(Main::threadDied);
+        // Whatever waits for a thread that has met a broken class would wait for ever.
+        haltIfAThreadDiesOf(LinkageError.class);
         int status = ExitCode.CRASHED;
         try {
             Preload.startFor(List.of(arguments));
@@ -123,16 +125,17 @@ public final class Main {
         }
     }
 
-    /** Whatever waits for a thread that has met a broken class would wait for ever. */
-    private static void threadDied(Thread thread, Throwable cause) {
-        try {
-            System.err.println("The thread " + thread.getName() + " died:");
-            cause.printStackTrace();
-        } finally {
-            if (cause instanceof LinkageError) {
-                Runtime.getRuntime().halt(ExitCode.CRASHED);
+    static void haltIfAThreadDiesOf(Class<? extends Error> fatal) {
+        Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> {
+            try {
+                System.err.println("The thread " + thread.getName() + " died:");
+                cause.printStackTrace();
+            } finally {
+                if (fatal.isInstance(cause)) {
+                    Runtime.getRuntime().halt(ExitCode.CRASHED);
+                }
             }
-        }
+        });
     }
 
     /** Lets the JVM end by itself where that comes to the same, since {@code System.exit} first searches every jar for a logger. */
@@ -224,6 +227,9 @@ public final class Main {
     }
 
     private static void complain(PrintWriter err, @Nullable String message) {
-        ("shardproof: " + message).lines().map(Text::visible).forEach(err::println);
+        Urls.withoutPasswords("shardproof: " + message)
+                .lines()
+                .map(Text::visible)
+                .forEach(err::println);
     }
 }

@@ -68,25 +68,14 @@ final class NodeCommand {
             System.setProperty("org.slf4j.simpleLogger.log.shardproof", "info");
             System.setProperty("org.slf4j.simpleLogger.showDateTime", "true");
             System.setProperty("org.slf4j.simpleLogger.dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
-            Thread.setDefaultUncaughtExceptionHandler(Node::threadDied);
+            // A node that lost a thread to an Error may look well and do nothing. A restart is always safe.
+            Main.haltIfAThreadDiesOf(Error.class);
             // A control node has no orderly stop: a signal ends it as a crash would, so there is one way to come back.
             try (Closeable _ = start(
                     credentialFolder == null ? Credential.from(System.getenv()) : new Credential(credentialFolder))) {
                 new CountDownLatch(1).await();
             }
             return ExitCode.OK;
-        }
-
-        /** A node that lost a thread to an Error may look well and do nothing. A restart is always safe. */
-        private static void threadDied(Thread thread, Throwable cause) {
-            try {
-                System.err.println("The thread " + thread.getName() + " died:");
-                cause.printStackTrace();
-            } finally {
-                if (cause instanceof Error) {
-                    Runtime.getRuntime().halt(ExitCode.CRASHED);
-                }
-            }
         }
     }
 

@@ -1,5 +1,6 @@
 package shardproof.common;
 
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Messages reach the ledger and its readers, so one that quotes a URL takes it from here. */
@@ -9,7 +10,16 @@ public final class Urls {
 
     private static final Pattern PARAMETERS = Pattern.compile("(?s)[?;#].*");
 
+    /** A word with a password in a login or a parameter. A colon that a port follows begins none. */
+    private static final Pattern WITH_PASSWORD = Pattern.compile(
+            "(?i)(?<![a-z0-9+.-])[a-z][a-z0-9+.-]*+://(?:[^\\s/:]*+:(?![0-9]+/)\\S*@|\\S*[?;&]\\w*password=)[^\\s']*");
+
     private Urls() {}
+
+    /** Any text, with each URL that has a password as {@link #shown}. */
+    public static String withoutPasswords(String text) {
+        return WITH_PASSWORD.matcher(text).replaceAll(url -> Matcher.quoteReplacement(shown(url.group())));
+    }
 
     /** The URL without its login and its parameters, either of which may hold a secret. */
     public static String shown(String url) {

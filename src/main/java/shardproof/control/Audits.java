@@ -25,6 +25,7 @@ import shardproof.control.runtime.Environment;
 import shardproof.control.runtime.Futures;
 import shardproof.control.tasks.Session;
 import shardproof.job.Job;
+import shardproof.job.Layout;
 import shardproof.job.Locations;
 import shardproof.job.ShardSet;
 import shardproof.job.SideSettings;
@@ -74,6 +75,7 @@ final class Audits {
     }
 
     CompletableFuture<Reply.Auditing> start(Caller caller, Request.Audit asked) {
+        new Layout(asked.job()).requireNoLogin();
         // A bundle is audited from a temporary job, which cannot record anything.
         JobState kept = asked.detached()
                 ? ledger.state(asked.job().name())

@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import shardproof.control.runtime.Precedence;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -25,6 +24,7 @@ import shardproof.control.release.Statements;
 import shardproof.control.runtime.Alarms;
 import shardproof.control.runtime.Environment;
 import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.Precedence;
 import shardproof.control.schedule.Scheduler;
 import shardproof.control.service.HeapBudget;
 import shardproof.control.tasks.Session;
@@ -214,7 +214,12 @@ final class Coordinator implements Service {
     }
 
     private Acts acts() {
-        return new Acts(environment, ledger, log, new Erasing(environment, ledger, drivers, alarms, precedence), intake.removals());
+        return new Acts(
+                environment,
+                ledger,
+                log,
+                new Erasing(environment, ledger, drivers, alarms, precedence),
+                intake.removals());
     }
 
     private CompletableFuture<?> fullList(Caller caller, Request.OfFullList<?> request) {

@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import shardproof.control.runtime.Precedence;
 import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +15,7 @@ import shardproof.api.JobStatus;
 import shardproof.control.erase.ArchiveTurns;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.WorkingSets;
+import shardproof.control.runtime.Precedence;
 import shardproof.control.service.HeapBudget;
 import shardproof.control.tasks.Session;
 import shardproof.ledger.JobState;
@@ -31,7 +31,7 @@ final class Drivers implements ArchiveTurns {
 
     Drivers(Ledger ledger, Precedence precedence, Function<JobState, Session> sessions) {
         this.ledger = ledger;
-this.precedence = precedence;
+        this.precedence = precedence;
         this.sessions = sessions;
         // Adding up all jobs takes a while, and the sum changes slowly.
         workingSets = new WorkingSets(

@@ -51,6 +51,7 @@ record Intake(
             return CompletableFuture.completedFuture(earlier.number());
         }
         Job job = request.job();
+        new Layout(job).requireNoLogin();
         Views.requireShards(job, request.shards());
         Run run = new Run(request.shards(), request.afresh(), request.release(), environment.stamp(caller.name()))
                 .withClientPlaces(Maps.transformValues(request.places(), Place::name));

@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import shardproof.control.runtime.Precedence;
 import com.google.common.collect.Lists;
 import java.util.Collection;
 import java.util.List;
@@ -27,6 +26,7 @@ import shardproof.control.release.ReleaseCheck;
 import shardproof.control.runtime.Environment;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.JobLog;
+import shardproof.control.runtime.Precedence;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.ListingSnapshot;
@@ -63,7 +63,7 @@ final class JobDriver {
     private long ticksSinceListing;
 
     JobDriver(Session session, WorkingSets workingSets, Precedence precedence) {
-this.precedence = precedence;
+        this.precedence = precedence;
         room = workingSets.new WorkingSet(session);
         this.session = session;
         this.detector = new ChangeDetector(session, room);

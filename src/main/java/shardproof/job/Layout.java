@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
@@ -30,6 +31,8 @@ import shardproof.store.Stores;
  * that span files. It is thread-safe.
  */
 public final class Layout {
+    private static final Pattern WITH_LOGIN = Pattern.compile(PathPattern.S3 + "[^/:]*:.*@");
+
     static final String HADOOP_MARKER = "_$folder$";
     static final String COPYING = "._COPYING_";
     static final String SUCCESS = "/_SUCCESS";
@@ -126,6 +129,17 @@ public final class Layout {
                         input + " overlaps the work store " + workFolder + "; keep state outside the input");
             }
         }
+    }
+
+    /** Such a path could never be read, and the ledger would show it to every reader. */
+    public void requireNoLogin() {
+        JobRules.require(
+                Stream.concat(
+                                Stream.of(job.archivePath()),
+                                job.sources().stream().map(Job.Source::path))
+                        .noneMatch(
+                                path -> path != null && WITH_LOGIN.matcher(path).lookingAt()),
+                "an s3:// path cannot hold keys; give them in a profile, or in the AWS_ variables");
     }
 
     /** A shard's source folder for messages, spelt without leading zeros; null while the shard is not exported. */

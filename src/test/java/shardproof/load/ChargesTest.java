@@ -3,6 +3,8 @@ package shardproof.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -19,7 +21,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.common.Json;
+import shardproof.manifest.FileEntry;
 import shardproof.manifest.Node;
+import shardproof.manifest.Page;
+import shardproof.manifest.Span;
 import shardproof.reconcile.RandomRows;
 import shardproof.reconcile.Slice;
 import shardproof.reconcile.SourceIndex;
@@ -30,6 +36,7 @@ import shardproof.store.server.Bucket;
 import shardproof.store.server.LoopbackS3;
 import shardproof.store.server.ServedObject;
 import shardproof.task.CompareTask;
+import shardproof.task.CustodyResult;
 import shardproof.task.CustodyTask;
 import shardproof.task.ListingResult;
 import shardproof.task.ListingTask;
@@ -83,6 +90,39 @@ class ChargesTest {
             Result result = StepTimes.run(task, StepTimes.taskContext(ESTATE, store, Path.of("")));
 
             assertThat(model.of(task, result).all()).isEqualTo(sent.get());
+        }
+    }
+
+    @Test
+    void aLookAtAnotherJobsArchiveIsChargedItsListing() throws IOException {
+        try (LoopbackS3 server = serve(Estate.ARCHIVE_ROOT);
+                Store store = Stores.open(server.environment("http://127.0.0.1"))) {
+            List<FileEntry> files = new ArrayList<>();
+            store.listing()
+                    .visit(
+                            Estate.ARCHIVE_ROOT,
+                            PathRange.ALL,
+                            file -> files.add(new FileEntry(file, Json.sha256(0), 1L, 0)));
+            var evidence = new EvidenceStore(store, StepTimes.WORK);
+            List<Page> pages = new ArrayList<>();
+            for (List<FileEntry> page : Lists.partition(files, 1000)) {
+                pages.add(new Page(
+                        evidence.put(FileEntry.page(page)),
+                        new Span(
+                                Json.sha256(pages.size()),
+                                page.size(),
+                                page.getFirst().path(),
+                                page.getLast().path())));
+            }
+            String node = evidence.put(new Node(Map.of(), pages).bytes());
+            var task = new CustodyTask.Remains(
+                    ImmutableSortedMap.of(node, List.of(0)), Estate.ARCHIVE_ROOT, Map.of(), ESTATE.job(), List.of());
+            sent.set(0);
+
+            var found =
+                    (CustodyResult.Recognized) StepTimes.run(task, StepTimes.taskContext(ESTATE, store, Path.of("")));
+            assertThat(found.all()).isTrue();
+            assertThat(model.of(task, found).all()).isBetween(sent.get(), sent.get() * 11 / 10);
         }
     }
 

@@ -63,11 +63,11 @@ class ControlPlaneLoadTest {
 
         assertThat(load.figures.get("scans for a repair after the restart").intValue())
                 .isOne();
-        // Each of the two other archives has 42 pages, and is listed once.
+        // Each of the two other archives has 42 pages, and is listed once, in five ranges.
         int ofOthers = load.figures
                 .get("requests that list other jobs' archives for the wave's release")
                 .intValue();
-        assertThat(ofOthers).isBetween(84, 100);
+        assertThat(ofOthers).isEqualTo(2 * 61);
         assertThat(load.figures
                                 .get("listing and probing requests for the wave's release")
                                 .intValue()

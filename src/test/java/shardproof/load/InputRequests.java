@@ -43,8 +43,9 @@ record InputRequests(Estate estate) {
             case ProbeTask.Expiry task ->
                 Count.serial(1).plus(task.looksAround() ? ABOVE_ARCHIVE.plus(ABOVE_SOURCE) : Count.NONE);
             case CustodyTask.Remains _ -> {
-                long pages = Costs.pages(estate.archiveFiles());
-                yield new Count(pages, Math.ceilDiv(pages, Costs.REQUESTS_AT_ONCE)).plus(ABOVE_ARCHIVE);
+                // The last key is confirmed, and each bound between two ranges costs a page and two probes.
+                long requests = Costs.pages(estate.archiveFiles()) + 1 + 3 * (estate.archiveFiles() / 10_000);
+                yield new Count(requests, Math.ceilDiv(requests, Costs.REQUESTS_AT_ONCE)).plus(ABOVE_ARCHIVE);
             }
             default -> Count.NONE;
         };

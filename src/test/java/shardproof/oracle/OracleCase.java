@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import shardproof.api.JobStatus;
@@ -132,9 +134,11 @@ final class OracleCase {
         seen.accept(expected.verdict());
         if (expected.verdict().equals("REFUSED")) {
             assertThat(actual.reason()).as("%s: reason", where).contains(expected.cause());
-            assertThat(actual.code())
-                    .as("%s: code", where)
-                    .isIn(Code.NULL_KEY, Code.UNMAPPED_VALUE, Code.SOURCE_ABSENT, Code.PATH_UNMATCHED);
+            Set<Code> codes = EnumSet.of(Code.NULL_KEY, Code.UNMAPPED_VALUE, Code.SOURCE_ABSENT);
+            if (expected.movedIntoRange()) {
+                codes.add(Code.PATH_UNMATCHED);
+            }
+            assertThat(actual.code()).as("%s: code", where).isIn(codes);
             return;
         }
         assertThat(actual.sourceRows()).as("%s: sourceRows", where).isEqualTo(expected.sourceRows());

@@ -18,10 +18,16 @@ final class SqlAnswer {
 
     /**
      * @param cause what the reason for a refusal must mention
+     * @param movedIntoRange whether a folder puts a row into the range, and its stored value does not
      * @param offenders each offending key, as text in the key's order
      */
     record Shard(
-            String verdict, String cause, long sourceRows, long archiveRows, Map<List<String>, Offence> offenders) {}
+            String verdict,
+            String cause,
+            boolean movedIntoRange,
+            long sourceRows,
+            long archiveRows,
+            Map<List<String>, Offence> offenders) {}
 
     /**
      * @param columns those in which the key's rows differ
@@ -85,7 +91,9 @@ final class SqlAnswer {
         List<List<String>> counts = duck.query("""
                 SELECT count(*) FILTER (inside AND in_source), count(*) FILTER (inside AND NOT in_source),
                        count(*) FILTER (faulty) + (SELECT count(*) FROM placed WHERE faulty AND NOT in_source),
-                       range IN (SELECT folder::INT FROM source_files)
+                       range IN (SELECT folder::INT FROM source_files),
+                       EXISTS (FROM placed moved WHERE moved.folder_inside AND NOT moved.inside
+                               AND (moved.shard = range OR NOT moved.in_source))
                 FROM range(%s) LEFT JOIN placed ON shard = range GROUP BY range ORDER BY range
                 """.formatted(job.shardCount));
         return IntStream.range(0, job.shardCount)
@@ -104,7 +112,13 @@ final class SqlAnswer {
         }
         String cause = !counts.get(2).equals("0") ? "part-" : counts.get(3).equals("false") ? "no data file" : null;
         String verdict = cause != null ? "REFUSED" : offenders.isEmpty() ? "VERIFIED" : "MISMATCH";
-        return new Shard(verdict, cause, Long.parseLong(counts.get(0)), Long.parseLong(counts.get(1)), offenders);
+        return new Shard(
+                verdict,
+                cause,
+                counts.get(4).equals("true"),
+                Long.parseLong(counts.get(0)),
+                Long.parseLong(counts.get(1)),
+                offenders);
     }
 
     private static String inside(RandomSettings settings) {

@@ -1,6 +1,5 @@
 package shardproof.control.erase;
 
-import shardproof.control.runtime.Precedence;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -34,6 +33,7 @@ import shardproof.control.release.Statements;
 import shardproof.control.runtime.Alarms;
 import shardproof.control.runtime.Environment;
 import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.Precedence;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.service.EvidenceRemoval;
 import shardproof.control.tasks.Session;
@@ -59,7 +59,8 @@ import shardproof.task.StoredSelector;
  * Serves {@code erase}. Each job that shares the archive looks for its own obligations, since only its scans know which
  * files have changed. One entry then records the remainders of all. Used only on the leader's loop.
  */
-public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns, Alarms alarms, Precedence precedence) {
+public record Erasing(
+        Environment environment, Ledger ledger, ArchiveTurns turns, Alarms alarms, Precedence precedence) {
     /** An erasure starts again if a file changes, a work object is lost or an obligation arrives under it. */
     private static final int MAX_ATTEMPTS = 8;
 
@@ -68,7 +69,7 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
     /** Records the erasure under this id. The request's job must be kept. */
     public CompletableFuture<Reply.Acted> erase(Caller caller, Request.Erase request, String id) {
         Precedence.Ticket ticket = precedence.ticket();
-return attempt(caller, request, id, ticket, 1).whenComplete((_, _) -> ticket.end());
+        return attempt(caller, request, id, ticket, 1).whenComplete((_, _) -> ticket.end());
     }
 
     private @Nullable Refusal refusalOfJobFile(Request.Erase request) {
@@ -95,7 +96,8 @@ return attempt(caller, request, id, ticket, 1).whenComplete((_, _) -> ticket.end
                         .thenRun(() -> {}));
     }
 
-    private CompletableFuture<Reply.Acted> attempt(Caller caller, Request.Erase request, String id, Precedence.Ticket ticket, int attempt) {
+    private CompletableFuture<Reply.Acted> attempt(
+            Caller caller, Request.Erase request, String id, Precedence.Ticket ticket, int attempt) {
 
         return new EarlierActs(environment, ledger)
                 .answer(id, request.job().name())
@@ -103,7 +105,8 @@ return attempt(caller, request, id, ticket, 1).whenComplete((_, _) -> ticket.end
                         .orElseGet(() -> attemptAnew(caller, request, id, ticket, attempt)));
     }
 
-    private CompletableFuture<Reply.Acted> attemptAnew(Caller caller, Request.Erase request, String id, Precedence.Ticket ticket, int attempt) {
+    private CompletableFuture<Reply.Acted> attemptAnew(
+            Caller caller, Request.Erase request, String id, Precedence.Ticket ticket, int attempt) {
         Refusal otherJob = refusalOfJobFile(request);
         if (otherJob != null) {
             return completedFuture(Reply.Acted.refused(otherJob));
@@ -132,9 +135,9 @@ return attempt(caller, request, id, ticket, 1).whenComplete((_, _) -> ticket.end
                 .thenCompose(swept -> answer)
                 .thenCompose(acted -> acted.map(CompletableFuture::completedFuture)
                         .orElseGet(() -> {
-boolean hasPrecedence = total.submitted && ticket.overtaken();
-return attempt(caller, request, id, ticket, hasPrecedence ? attempt : attempt + 1);
-}));
+                            boolean hasPrecedence = total.submitted && ticket.overtaken();
+                            return attempt(caller, request, id, ticket, hasPrecedence ? attempt : attempt + 1);
+                        }));
     }
 
     /** Completes after the first try. Nothing else knows that no erasure will open with this selector, so it keeps trying. */

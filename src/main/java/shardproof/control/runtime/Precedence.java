@@ -1,7 +1,6 @@
 package shardproof.control.runtime;
 
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,7 +17,7 @@ public final class Precedence {
     static final int MAX_LOSSES = 64;
 
     private final Alarms alarms;
-    private final Set<CompletableFuture<Void>> ahead = new LinkedHashSet<>();
+    private final Set<Ticket> ahead = new LinkedHashSet<>();
 
     public Precedence(Alarms alarms) {
         this.alarms = alarms;
@@ -26,7 +25,8 @@ public final class Precedence {
 
     /** Completes once the commands that have precedence now have ended. Later ones do not prolong the wait. */
     public CompletableFuture<Void> giveWay() {
-        return CompletableFuture.allOf(ahead.toArray(CompletableFuture<?>[]::new));
+        return CompletableFuture.allOf(
+                ahead.stream().map(ticket -> ticket.ended).toArray(CompletableFuture<?>[]::new));
     }
 
     public Ticket ticket() {
@@ -43,14 +43,14 @@ public final class Precedence {
         /** Notes that the command has been overtaken, and returns whether its next attempt has precedence. */
         public boolean overtaken() {
             if (losses++ == 0) {
-                ahead.add(ended);
+                ahead.add(this);
                 var _ = alarms.after(LONGEST_TICKS).thenRun(this::end);
             }
             return losses <= MAX_LOSSES && !ended.isDone();
         }
 
         public void end() {
-            ahead.remove(ended);
+            ahead.remove(this);
             ended.complete(null);
         }
     }

@@ -279,7 +279,9 @@ final class Round {
 
     /** A decision that the ledger drops settles nothing, unless it has the same one already. */
     private CompletableFuture<Void> record(List<Decision> entry) {
- entry.stream().filter(decision -> decision.offences() != null).forEach(decision -> listed.add(decision.shard()));
+        entry.stream()
+                .filter(decision -> decision.offences() != null)
+                .forEach(decision -> listed.add(decision.shard()));
         return session.attempt(new VerdictCommand.Decide(
                         session.job.name(),
                         entry,

@@ -1,6 +1,5 @@
 package shardproof.control.verify;
 
-import shardproof.control.runtime.Precedence;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -38,6 +37,7 @@ import shardproof.control.release.ReleaseCheck;
 import shardproof.control.release.TableNames;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.JobLog;
+import shardproof.control.runtime.Precedence;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.ListingSnapshot;
@@ -98,8 +98,9 @@ public final class Verification {
     private int lossRounds;
     private @Nullable String note;
 
-    public Verification(Session session, ChangeDetector detector, SortedMap<Long, Run> waiting, Precedence.Ticket ticket) {
-this.ticket = ticket;
+    public Verification(
+            Session session, ChangeDetector detector, SortedMap<Long, Run> waiting, Precedence.Ticket ticket) {
+        this.ticket = ticket;
         this.session = session;
         this.detector = detector;
         housekeeping = Suppliers.memoize(() -> new Housekeeping(session));

@@ -1,9 +1,5 @@
 package shardproof.log.raft.replica;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Comparator;
-import java.util.Collections;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static shardproof.log.Log.Stake.ANSWER;
@@ -12,8 +8,12 @@ import static shardproof.log.Log.Stake.DELETION;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -28,7 +28,8 @@ import shardproof.log.raft.replica.TestCluster.Node;
 @Tag("slow")
 class SupersededNodesTest {
     private static final String SUPERSEDED = "recovered without this node";
-    private static final Recovery GIVING_UP_ALL = new Recovery("again", Set.of("control-0", "control-1", "control-2", "epoch:1"));
+    private static final Recovery GIVING_UP_ALL =
+            new Recovery("again", Set.of("control-0", "control-1", "control-2", "epoch:1"));
 
     @TempDir
     Path root;
@@ -136,7 +137,9 @@ class SupersededNodesTest {
 
     /** A leader that is shut may not have sent its last entry to every follower. */
     private static Node newest(TestCluster cluster) {
-        return Collections.max(cluster.nodes, Comparator.comparing(node -> node.awaitLoaded().ratis().last()));
+        return Collections.max(
+                cluster.nodes,
+                Comparator.comparing(node -> node.awaitLoaded().ratis().last()));
     }
 
     /** Leaves the mark of a later epoch in the work store. */
