@@ -44,7 +44,7 @@ record InputRequests(Estate estate) {
                 Count.serial(1).plus(task.looksAround() ? ABOVE_ARCHIVE.plus(ABOVE_SOURCE) : Count.NONE);
             case CustodyTask.Remains _ -> {
                 // The last key is confirmed, and each bound between two ranges costs a page and two probes.
-                long requests = Costs.pages(estate.archiveFiles()) + 1 + 3 * (estate.archiveFiles() / 10_000);
+                long requests = Costs.pages(estate.archiveFiles()) + 1 + 3L * (estate.archiveFiles() / 10_000);
                 yield new Count(requests, Math.ceilDiv(requests, Costs.REQUESTS_AT_ONCE)).plus(ABOVE_ARCHIVE);
             }
             default -> Count.NONE;
