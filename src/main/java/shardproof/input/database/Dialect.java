@@ -22,8 +22,6 @@ import shardproof.row.Values;
 
 /** All that differs between engines. In every statement, the table has the alias {@code t}. */
 abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
-    static final String OTHER_SERVER = "21000";
-
     /** A field that the server computes from a column. */
     record ComputedField(String sql, DatabaseType type) {}
 
@@ -65,7 +63,7 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
         return position(sql);
     }
 
-    /** See {@link Sql#sameServer}. On another server the subquery has two rows, which is the error {@link #OTHER_SERVER}. */
+    /** See {@link Sql#sameServer}. {@link #classify} knows its error as {@code try-again}. */
     abstract String isServer(String name);
 
     /** The server's own ids for itself and for a locked table, of which {@link #isServer} takes the first. A copy of either has others, unless it is a standby. */

@@ -188,8 +188,7 @@ final class MysqlDialect extends Dialect {
 
     @Override
     String isServer(String name) {
-        return "(SELECT 1 UNION ALL SELECT 1 FROM DUAL WHERE CAST(" + SERVER_NAME + " AS BINARY) <> " + text(name)
-                + ")";
+        return "~0 + (CAST(" + SERVER_NAME + " AS BINARY) <> " + text(name) + ") > 0";
     }
 
     /** InnoDB's id of a table needs the right PROCESS. The {@link GuardSum} makes up for it. */
@@ -317,8 +316,8 @@ final class MysqlDialect extends Dialect {
             // No access to the database, to the server, to a table or to a column; an expired password; a locked
             // account.
             case 1044, 1045, 1130, 1698, 1142, 1143, 1820, 1862, 3118, 4151 -> Code.CREDENTIALS;
-            // The number for OTHER_SERVER.
-            case 1242 -> Code.TRY_AGAIN;
+            // The overflow that isServer causes.
+            case 1690 -> Code.TRY_AGAIN;
             case UNKNOWN_VARIABLE -> Code.DATABASE_UNSUPPORTED;
             // These quote a value.
             case 1300, 1366, 1525 -> Code.VALUE_INVALID;

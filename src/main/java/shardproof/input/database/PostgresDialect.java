@@ -144,7 +144,8 @@ final class PostgresDialect extends Dialect {
 
     @Override
     String isServer(String name) {
-        return "(SELECT TRUE UNION ALL SELECT TRUE WHERE " + SERVER_NAME + " <> " + literal(name) + ")";
+        return "(SELECT CASE WHEN " + SERVER_NAME + " = " + literal(name)
+                + " THEN TRUE ELSE pg_catalog.current_setting('another server') IS NULL END)";
     }
 
     @Override
@@ -219,7 +220,8 @@ final class PostgresDialect extends Dialect {
     Code classify(SQLException failure, boolean hasPassword) {
         String state = Objects.requireNonNullElse(failure.getSQLState(), "");
         return switch (state) {
-            case OTHER_SERVER -> Code.TRY_AGAIN;
+            // The unknown setting for which isServer asks.
+            case "42704" -> Code.TRY_AGAIN;
             case "28000", "28P01", "42501" -> Code.CREDENTIALS;
             // The driver's own answer to a server that asks for a password.
             case "08004" -> hasPassword ? Code.STORE_UNAVAILABLE : Code.CREDENTIALS;
