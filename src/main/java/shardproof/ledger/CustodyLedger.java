@@ -35,17 +35,20 @@ final class CustodyLedger {
     private final Set<String> erased;
     private Custody left;
     private Fence fence;
+    private boolean mended;
 
     /**
      * The form in which a snapshot holds it.
      *
      * @param left the obligations of forgotten jobs that are open, or still cover files
      * @param erased the top folders of the archives in which forgotten jobs had erased rows
+     * @param mended false until the first entry of format 10
      */
     record Stored(
             Custody left,
             Fence fence,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> erased) {
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> erased,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean mended) {
         Stored {
             erased = ImmutableSortedSet.copyOf(Objects.requireNonNullElse(erased, Set.<String>of()));
         }
@@ -56,10 +59,24 @@ final class CustodyLedger {
         erased = new HashSet<>(stored.erased());
         left = stored.left();
         fence = stored.fence();
+        mended = stored.mended();
     }
 
     Stored stored() {
-        return new Stored(left, fence, erased);
+        return new Stored(left, fence, erased, mended);
+    }
+
+    boolean isMended() {
+        return mended;
+    }
+
+    /** Brings what earlier formats have recorded to the rules of format 10, unless that has been done. */
+    void mend() {
+        if (!mended) {
+            jobs.all().forEach(job -> job.custody.owed = new FormerHistory(jobs, job).mended());
+            left = FormerHistory.mendedForgotten(jobs, left);
+            mended = true;
+        }
     }
 
     /** Runs any command, and raises the fence if that has added an obligation or moved a home, even if it is refused. */
@@ -251,6 +268,7 @@ final class CustodyLedger {
                         .forEach(job -> job.custody.owed = job.owed().replacingErasures(command::applyTo));
             case ErasureCommand.CloseErasures command ->
                 command.ids().forEach(id -> changeAllBut(command.spared(), custody -> custody.closing(id)));
+            case ErasureCommand.KeepDoubts command -> changeAll(custody -> custody.replacing(command::applyTo));
             case ErasureCommand.KeepTallies command -> changeAll(custody -> custody.counting(command.tallies()));
             case ErasureCommand.ShelveActs command ->
                 Stream.ofNullable(jobs.find(command.job()))

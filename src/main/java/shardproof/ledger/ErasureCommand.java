@@ -9,8 +9,11 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.rules.custody.Act;
+import shardproof.rules.custody.Amendments;
+import shardproof.rules.custody.Doubt;
 import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.Heir;
+import shardproof.rules.custody.Obligation;
 
 /** The commands about erasures and tallies. They span jobs, since several can share an archive. */
 public sealed interface ErasureCommand extends CustodyCommand {
@@ -97,4 +100,13 @@ public sealed interface ErasureCommand extends CustodyCommand {
      */
     @JsonTypeName("ShelveActs")
     record ShelveActs(String job, Set<String> ids, Set<String> earlier, String volume) implements ErasureCommand {}
+
+    /** Records, by obligation, what is in doubt among the acts that 0.7.0 has shelved. */
+    @JsonTypeName("KeepDoubts")
+    record KeepDoubts(Map<String, List<Doubt>> doubts) implements ErasureCommand {
+        Obligation applyTo(Obligation owed) {
+            List<Doubt> own = doubts.get(owed.id());
+            return own == null ? owed : owed.amendedBy(Amendments.ofVolumes(own));
+        }
+    }
 }

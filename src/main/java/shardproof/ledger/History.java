@@ -24,6 +24,8 @@ final class History {
     /** Older events of a shard give way. Releases, and all acts but erasures, do not count and always stay. */
     static final int MAX_EVENTS_PER_SHARD = 100;
 
+    static final String RESTORED = "restored from a bundle by ";
+
     private static final Set<String> LASTING = Set.of(Ledger.RELEASED, "WITHDRAWN", "RETIRED", "SHORTENED", "WAIVED");
 
     private final NavigableMap<Integer, Event> events = new TreeMap<>();
@@ -73,8 +75,7 @@ final class History {
 
     /** Adds a release as its receipt tells of it. */
     void addRestored(int shard, Release release, Command.Stamp restore) {
-        add(Events.ofRelease(
-                shard, release, "restored from a bundle by " + restore.by() + " at " + restore.at(), restore));
+        add(Events.ofRelease(shard, release, RESTORED + restore.by() + " at " + restore.at(), restore));
     }
 
     /** Adds an audit, of which only the last few stay. */

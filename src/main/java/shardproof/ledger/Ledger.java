@@ -318,6 +318,12 @@ public final class Ledger implements Machine {
 
     private JobLedger view(String name) {
         JobLedger job = held.jobs.get(name);
-        return job.isObliged() ? job : converted.computeIfAbsent(name, _ -> job.converted());
+        return held.isMended() && job.isObliged()
+                ? job
+                : converted.computeIfAbsent(name, _ -> {
+                    JobLedger copy = job.isObliged() ? new JobLedger(job.stored()) : job.converted();
+                    copy.custody.owed = new FormerHistory(held.jobs, copy).mended();
+                    return copy;
+                });
     }
 }

@@ -69,7 +69,12 @@ final class LedgerState {
             return custody.stored();
         }
         List<Job> kept = jobs.all().stream().map(JobLedger::job).toList();
-        return new CustodyLedger.Stored(ForgottenSources.custody(bequeathed, kept), Fence.START, Set.of());
+        return new CustodyLedger.Stored(ForgottenSources.custody(bequeathed, kept), Fence.START, Set.of(), false);
+    }
+
+    /** Whether every job's custody follows today's rules. */
+    boolean isMended() {
+        return custody != null && custody.isMended();
     }
 
     Outcome deliver(Entry entry) {
@@ -101,6 +106,9 @@ final class LedgerState {
             jobs.byName.replaceAll((_, job) -> job.converted());
             custody = custody == null ? new CustodyLedger(jobs, custody()) : custody;
             bequeathed.clear();
+            if (version >= Entry.UNMIXED) {
+                custody.mend();
+            }
         }
     }
 

@@ -32,8 +32,8 @@ record Restores(Jobs jobs) {
         }
         Custody owed = version >= Entry.OBLIGED ? owedBy(command, kept) : Custody.NONE;
         boolean news = false;
-        boolean moved = kept != null && owed.hasMovedSince(kept.owed());
-        boolean outdated = kept != null && kept.owed().hasMovedSince(owed);
+        boolean moved = kept != null && RestoreRule.hasLaterHomes(owed, kept.owed());
+        boolean outdated = kept != null && RestoreRule.hasLaterHomes(kept.owed(), owed);
         List<Integer> forked = List.of();
         if (version >= Entry.OBLIGED && kept != null && !command.temporary()) {
             Custody before = kept.owed();

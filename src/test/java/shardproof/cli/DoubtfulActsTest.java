@@ -64,8 +64,10 @@ class DoubtfulActsTest {
     }
 
     @Test
-    void soIsOneThatWasRepeatedHalfwayAndThenWithdrawn() {
-        assertThat(run("audit", "halfway", "--shards=0").expect(0).out()).contains("may have been its repeat");
+    void oneThatWasRepeatedHalfwayAndThenWithdrawnFailsTheAudit() {
+        assertThat(run("audit", "halfway", "--shards=0").expect(3).out()).contains("may have been its repeat");
+        accept("halfway");
+        assertThat(run("audit", "halfway", "--shards=0").expect(0).out()).doesNotContain("0.7.0");
     }
 
     @Test

@@ -82,6 +82,7 @@ class LedgerGuardsTest {
                         "Prove[job, revision, proofs]",
                         "End[act, voids]",
                         "StageSelector[folder]",
+                        "KeepDoubts[doubts]",
                         "Subtract[obligations, act, opened, jobs, remainders, outdated, again, overtaken, stamp]",
                         "FinishErasures[jobs, finished, outdates]",
                         "CloseErasures[ids, spared]",

@@ -16,13 +16,13 @@ import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
-import shardproof.control.erase.EarlierActs;
 import shardproof.control.erase.TenantAudit;
 import shardproof.control.listing.LiveArchive;
 import shardproof.control.proof.ArchiveProofs;
 import shardproof.control.proof.ExpiryDates;
 import shardproof.control.proof.ScannedArchive;
 import shardproof.control.release.ArchiveExpiry;
+import shardproof.control.release.FormerActs;
 import shardproof.control.release.ServedSources;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
@@ -75,7 +75,7 @@ final class Examination {
                                     .toList()))
                     .thenAccept(counted -> examined.tenants = counted)
                     .thenCompose(
-                            done -> sides.failures().watch(EarlierActs.doubtful(sides.session(), examined.custody())))
+                            done -> sides.failures().watch(FormerActs.doubtful(sides.session(), examined.custody())))
                     .thenAccept(acts -> examined.doubtful = acts)
                     .thenApply(done -> examined);
         });
@@ -128,7 +128,8 @@ final class Examination {
                 Stream.ofNullable(untold)
                         .map(cause -> "The audit could not find out whether the archive will expire: " + cause),
                 doubtful.stream()
-                        .filter(act -> !act.failsAudit() && named.add(List.of(act.why(), act.obligations())))
+                        .filter(act -> !act.failsAudit()
+                                && named.add(List.of(act.doubt().sign(), act.obligations())))
                         .map(act -> "Note that " + act.refusal().reason() + "."));
     }
 

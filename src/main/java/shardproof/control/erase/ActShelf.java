@@ -6,6 +6,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import shardproof.certificate.ActRecord;
 import shardproof.certificate.ActVolume;
 import shardproof.certificate.SigningKey;
 import shardproof.common.Json;
@@ -16,8 +19,10 @@ import shardproof.control.tasks.Session;
 import shardproof.ledger.ErasureCommand;
 import shardproof.ledger.JobState;
 import shardproof.rules.custody.Act;
+import shardproof.rules.custody.Amendments;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.DoubtfulAct;
+import shardproof.rules.custody.Obligation;
 import shardproof.workstore.EvidenceStore;
 
 /** Moves the acts of closed erasures to the evidence, so that daily erasures do not fill the ledger. */
@@ -35,14 +40,24 @@ record ActShelf(Session session) {
         Custody custody = job.custody();
         // The gate needs the first act that states each obligation's loss.
         Set<String> losing = new HashSet<>();
-        // It needs the doubtful acts as well.
-        Set<String> doubtful = Set.copyOf(Lists.transform(
-                DoubtfulAct.among(Statements.erasures(custody), custody, session.ledger.custodies()), DoubtfulAct::id));
+        // It needs the doubtful acts as well, and the first that has ended each obligation's doubts.
+        Set<String> doubtful =
+                DoubtfulAct.among(Statements.erasures(custody), custody, session.ledger.custodies()).stream()
+                        .flatMap(each -> Stream.ofNullable(each.doubt().act()))
+                        .collect(Collectors.toSet());
+        Set<String> unsettled = custody.open().stream()
+                .filter(owed -> !Amendments.of(owed).doubts().isEmpty())
+                .map(Obligation::id)
+                .collect(Collectors.toCollection(HashSet::new));
         List<Act> closed = custody.acts().stream()
                 .filter(act -> !doubtful.contains(act.id()))
                 .filter(act -> act.type() == Act.Type.ERASE
                         && session.ledger.custodies().stream().allMatch(any -> any.erasure(act.id()) == null))
-                .filter(act -> !losing.addAll(Statements.record(act).unproved()))
+                .filter(act -> {
+                    ActRecord record = Statements.record(act);
+                    boolean settles = unsettled.removeAll(Set.copyOf(DoubtfulAct.settledBy(record)));
+                    return !losing.addAll(record.unproved()) && !settles;
+                })
                 .toList();
         if (closed.size() < 2 * KEPT_ACTS) {
             return Futures.done();

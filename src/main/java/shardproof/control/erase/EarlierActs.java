@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import shardproof.api.Reply;
 import shardproof.api.UnavailableException;
 import shardproof.certificate.ActRecord;
@@ -14,6 +13,7 @@ import shardproof.certificate.ActVolume;
 import shardproof.certificate.SigningKey;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.control.release.FormerActs;
 import shardproof.control.release.Statements;
 import shardproof.control.runtime.Environment;
 import shardproof.control.tasks.Session;
@@ -47,17 +47,8 @@ public record EarlierActs(Environment environment, Ledger ledger) {
                         .or(() -> Optional.of(ANSWERED).filter(_ -> ledger.knowsAct(id))));
     }
 
-    /** Those of a job's acts, shelved or not, by which an earlier version may have freed too much. */
-    public static CompletableFuture<List<DoubtfulAct>> doubtful(Session session, Custody custody) {
-        CompletableFuture<List<ActRecord>> shelved = custody.actVolumes().isEmpty()
-                ? completedFuture(List.of())
-                : session.offLoop(() -> ActVolume.read(custody.actVolumes(), session.environment.evidence()::find)
-                        .acts());
-        return shelved.thenApply(acts -> DoubtfulAct.among(
-                Stream.concat(acts.stream(), Statements.erasures(custody).stream())
-                        .toList(),
-                custody,
-                session.ledger.custodies()));
+    static CompletableFuture<List<DoubtfulAct>> doubtful(Session session, Custody custody) {
+        return FormerActs.doubtful(session, custody);
     }
 
     private CompletableFuture<List<ActRecord>> shelved(Custody custody) {

@@ -61,6 +61,7 @@ public record JobExport(
     private static final int VERSION = 9;
 
     private static final int FIRST_WITH_CUSTODY = 5;
+    private static final int FIRST_MENDED = 9;
 
     private record Header(int version) {}
 
@@ -118,7 +119,7 @@ public record JobExport(
     /** What the job owes. An earlier format owes exactly what the ledger that wrote it would, once it is converted. */
     public Custody owed() {
         return custody != null
-                ? custody.content()
+                ? version < FIRST_MENDED ? custody.mended() : custody.content()
                 : OldExports.custody(context, releases, certified, unaccounted.keySet());
     }
 

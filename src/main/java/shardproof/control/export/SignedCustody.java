@@ -1,5 +1,7 @@
 package shardproof.control.export;
 
+import java.time.Instant;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.certificate.BadEvidenceException;
 import shardproof.certificate.CustodyRecord;
@@ -7,6 +9,7 @@ import shardproof.certificate.Envelope;
 import shardproof.certificate.SigningKey;
 import shardproof.common.Json;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.FormerCustody;
 import shardproof.task.JobContext;
 import tools.jackson.core.JacksonException;
 
@@ -51,6 +54,17 @@ public record SignedCustody(String json, @Nullable String job, String envelope, 
 
     Custody content() {
         return Json.MAPPER.readValue(json, Custody.class);
+    }
+
+    /** The content of a bundle by 0.7.0 or earlier, under today's rules. Its homes are those of the time of its signature. */
+    Custody mended() {
+        try {
+            Instant at = Instant.parse(
+                    CustodyRecord.parse(Envelope.claimed(envelope)).at());
+            return new FormerCustody(FormerCustody.Restored.NOT_SHOWN, Set.of(), at.toEpochMilli()).mend(content());
+        } catch (BadEvidenceException e) {
+            throw new IllegalStateException("the obligations have not been verified", e);
+        }
     }
 
     /** Leaves out the hash keys. */

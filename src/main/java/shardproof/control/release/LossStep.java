@@ -4,11 +4,13 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import shardproof.certificate.ActRecord;
+import shardproof.common.Refusal;
 import shardproof.control.scans.ListingSnapshot;
 import shardproof.ledger.JobState;
 import shardproof.rules.Decision;
@@ -50,7 +52,7 @@ public final class LossStep {
                 continue;
             }
             if (candidates.request.waive() == null) {
-                candidates.object(shard, loss.refusal());
+                candidates.object(shard, refusal(custody, loss));
             } else {
                 waived.putAll(shard, loss.releases());
             }
@@ -60,6 +62,15 @@ public final class LossStep {
     /** The releases whose sources a waiver for these shards gives up. */
     Set<Obligation> atRisk(Collection<Integer> shards) {
         return shards.stream().flatMap(shard -> waived.get(shard).stream()).collect(ImmutableSet.toImmutableSet());
+    }
+
+    private Refusal refusal(Custody custody, GoneRule.Loss loss) {
+        Refusal plain = loss.refusal();
+        return DoubtfulAct.among(Statements.erasures(custody), custody, candidates.session.ledger.custodies()).stream()
+                .filter(act -> !Collections.disjoint(act.obligations(), loss.releases()))
+                .findFirst()
+                .map(act -> plain.withReason(plain.reason() + ". Note that " + act.finding()))
+                .orElse(plain);
     }
 
     /** Whether the gate would license any row that was not compared after the loss. */

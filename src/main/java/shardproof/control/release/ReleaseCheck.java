@@ -101,7 +101,8 @@ public final class ReleaseCheck {
     }
 
     private CompletableFuture<Reply.Checked> run() {
-        return compareDatabases()
+        return FormerActs.recallDoubts(session)
+                .thenCompose(recalled -> compareDatabases())
                 .thenCompose(compared -> session.checks.after(detector.admitWorkers()
                         .thenCompose(admitted -> manifests.replaceLostPages())
                         .thenCompose(found -> beforeListing())))

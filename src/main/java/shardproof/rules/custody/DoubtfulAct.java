@@ -4,11 +4,8 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -20,17 +17,17 @@ import shardproof.common.Refusal;
 import shardproof.job.Locations;
 import shardproof.job.SideSettings;
 import shardproof.rules.Terms;
+import shardproof.rules.custody.Doubt.Sign;
 
 /**
- * An erasure by which 0.7.0 may have freed rows that nobody had named. Its selector is gone, so only the operator can say which rows
- * were meant, by putting back any others and accepting the shard.
+ * An erasure or a restore by which 0.7.0 may have freed rows that nobody had named. The selectors are gone, so only the operator can say
+ * which rows were meant, by putting back any others and accepting the shard.
  *
  * @param obligations the open ones that no acceptance of their whole shard has named since
- * @param failsAudit whether the records show the mistake. Otherwise they only fail to rule it out.
  */
-public record DoubtfulAct(String id, List<Obligation> obligations, String why, boolean failsAudit) {
+public record DoubtfulAct(Doubt doubt, List<Obligation> obligations) {
     /**
-     * Finds them by their records, which lack {@code jobs}.
+     * Those that the obligations keep, and those that the acts' records show. A record of 0.7.0 lacks {@code jobs}.
      *
      * @param acts those of {@code custody}, oldest first
      * @param custodies those of all jobs
@@ -38,70 +35,72 @@ public record DoubtfulAct(String id, List<Obligation> obligations, String why, b
     public static List<DoubtfulAct> among(List<ActRecord> acts, Custody custody, List<Custody> custodies) {
         List<ActRecord> erasures =
                 acts.stream().filter(act -> act.act().equals("erase")).toList();
-        Set<String> accepted = erasures.stream()
-                .filter(act -> !act.jobs().isEmpty() && act.columns().isEmpty())
-                .flatMap(act -> act.obligations().stream())
-                .collect(Collectors.toSet());
+        Set<String> accepted =
+                erasures.stream().flatMap(act -> settledBy(act).stream()).collect(Collectors.toSet());
+        List<Obligation> open = custody.open().stream()
+                .filter(owed -> !accepted.contains(owed.id()))
+                .toList();
+        SetMultimap<Doubt, Obligation> found = LinkedHashMultimap.create();
         List<ActRecord> former =
                 erasures.stream().filter(act -> act.jobs().isEmpty()).toList();
-        if (former.isEmpty()) {
-            return List.of();
+        if (!former.isEmpty()) {
+            found.putAll(shownBy(former, open, custody, custodies));
         }
-        List<ActRecord> withdrawn =
-                former.stream().filter(act -> custody.hasWithdrawn(act.id())).toList();
-        Set<String> reduced = custody.forebears(heir -> heir.remainder() != null);
-        List<Obligation> open = custody.open().stream()
-                .filter(owed -> reduced.contains(owed.id()) && !accepted.contains(owed.id()))
+        open.forEach(owed -> Amendments.of(owed).standingDoubts().forEach(doubt -> found.put(doubt, owed)));
+        return found.keySet().stream()
+                .map(doubt -> new DoubtfulAct(doubt, List.copyOf(found.get(doubt))))
                 .toList();
-        var signs = new Signs(custody, custodies, withdrawn);
-        List<DoubtfulAct> doubtful = new ArrayList<>();
-        for (ActRecord act : Iterables.filter(former, each -> !withdrawn.contains(each))) {
-            Set<String> named = Set.copyOf(act.obligations());
-            // An act does not name the obligations of a job that it has reached only later.
-            boolean later = named.stream().allMatch(id -> custody.find(id) == null);
-            Map<Sign, List<Obligation>> found = new EnumMap<>(Sign.class);
-            for (Obligation owed : open) {
-                Sign sign = named.contains(owed.id())
-                        ? signs.of(act, owed)
-                        : later && signs.isReadOtherwise(act, owed) ? Sign.OTHER_READING : null;
-                if (sign != null) {
-                    found.computeIfAbsent(sign, _ -> new ArrayList<>()).add(owed);
-                }
-            }
-            found.forEach((sign, owed) -> doubtful.add(new DoubtfulAct(act.id(), owed, sign.why, sign.shown)));
-        }
-        return doubtful;
+    }
+
+    /** The ids of the obligations whose doubts an erasure ends, which only an acceptance of whole shards does. */
+    public static List<String> settledBy(ActRecord erasure) {
+        return !erasure.jobs().isEmpty() && erasure.columns().isEmpty() ? erasure.obligations() : List.of();
+    }
+
+    /** Otherwise the audit only warns, since nearly all records of that look are sound. */
+    public boolean failsAudit() {
+        return doubt.sign().failsAudit;
     }
 
     public boolean concerns(int shard) {
         return obligations.stream().anyMatch(owed -> owed.shard() == shard);
     }
 
+    /** Says what is in doubt, without advice. */
+    public String finding() {
+        return "version 0.7.0 may have freed too many rows"
+                + (doubt.act() == null ? "" : " by the erasure " + doubt.act()) + ", since " + doubt.sign().why;
+    }
+
     public Refusal refusal() {
         return new Refusal(
                 Code.UNACCOUNTED,
-                "version 0.7.0 may have freed too many rows by the erasure " + id + ", since " + why
-                        + ". Put back any row that was not meant, and then run "
+                finding() + ". Put back any row that was not meant to go, and then run "
                         + ActAdvice.accept(
                                 obligations.stream().map(Obligation::shard).toList()));
     }
 
-    private enum Sign {
-        VACATED("it took an archive that had been released as a source", true),
-        UNCOUNTED("it counted none of those that it freed", true),
-        TWIN("only its repeat was withdrawn", true),
-        OTHER_READING("it read a column in another way than this job does", true),
-        POSSIBLE_TWIN("a later erasure that was withdrawn may have been its repeat", false),
-        UNKNOWN_READING("it was announced under a job that is not kept here", false),
-        OTHER_FOLDERS("it was announced under a job with other folders", false);
-
-        private final String why;
-        private final boolean shown;
-
-        Sign(String why, boolean shown) {
-            this.why = why;
-            this.shown = shown;
+    private static SetMultimap<Doubt, Obligation> shownBy(
+            List<ActRecord> former, List<Obligation> open, Custody custody, List<Custody> custodies) {
+        List<ActRecord> withdrawn =
+                former.stream().filter(act -> custody.hasWithdrawn(act.id())).toList();
+        Set<String> reduced = custody.forebears(heir -> heir.remainder() != null);
+        var signs = new Signs(custody, custodies, withdrawn);
+        SetMultimap<Doubt, Obligation> found = LinkedHashMultimap.create();
+        for (ActRecord act : Iterables.filter(former, each -> !withdrawn.contains(each))) {
+            Set<String> named = Set.copyOf(act.obligations());
+            // An act does not name the obligations of a job that it has reached only later.
+            boolean later = named.stream().allMatch(id -> custody.find(id) == null);
+            for (Obligation owed : Iterables.filter(open, each -> reduced.contains(each.id()))) {
+                Sign sign = named.contains(owed.id())
+                        ? signs.of(act, owed)
+                        : later && signs.isReadOtherwise(act, owed) ? Sign.OTHER_READING : null;
+                if (sign != null) {
+                    found.put(new Doubt(sign, act.id()), owed);
+                }
+            }
         }
+        return found;
     }
 
     /** Looks for the traces that each of those mistakes has left. */

@@ -107,6 +107,10 @@ public final class GoneRule {
 
     /** Each of its remainders has all of its rows, and beyond those only the exports of the next releases. */
     private static boolean isRestored(Custody custody, Obligation owed) {
+        if (custody.lineage(owed).stream().allMatch(record -> record.remainder() == null)) {
+            // A verdict that is in doubt hides a loss without any remainder.
+            return Amendments.of(owed).standingDoubts().findAny().isEmpty();
+        }
         Digest own = requireNonNull(owed.basis()).rows();
         Set<Digest> withLater = releases(custody.open(owed.shard()).stream()
                         .dropWhile(each -> !each.id().equals(owed.id()))

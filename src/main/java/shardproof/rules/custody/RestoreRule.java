@@ -35,7 +35,7 @@ public final class RestoreRule {
 
     public static Joined join(Custody kept, Custody bundled) {
         Custody given = withDistinctIds(withoutGenerations(bundled), kept);
-        Custody own = endingErasuresAs(given, given.hasMovedSince(kept) ? withHomesOf(given, kept) : kept);
+        Custody own = endingErasuresAs(given, hasLaterHomes(given, kept) ? withHomesOf(given, kept) : kept);
         given = endingErasuresAs(kept, given);
         var ledger = new Side(own, given);
         var bundle = new Side(given, own);
@@ -58,6 +58,15 @@ public final class RestoreRule {
         Custody joined = ledger.rest().union(bundle.rest()).pruned();
         forked.removeIf(shard -> joined.open(shard).isEmpty());
         return new Joined(joined, List.copyOf(forked));
+    }
+
+    /** Whether one side has its rows in other archives than the other, and has the later word on that. */
+    public static boolean hasLaterHomes(Custody side, Custody other) {
+        return side.hasMovedSince(other) && !archivesOf(side).equals(archivesOf(other));
+    }
+
+    private static Set<Home> archivesOf(Custody side) {
+        return side.open().stream().map(owed -> owed.home().withNode(null)).collect(Collectors.toSet());
     }
 
     /** Whether the act withdraws an erasure that this custody has closed instead. */
