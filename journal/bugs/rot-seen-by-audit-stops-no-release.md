@@ -17,7 +17,7 @@
 
 **Fix.** The fetching thread reports a failure or another checksum at once. After a second's wait for one file, the window opens fully. `FindingOutbox` repeats a finding before each poll until a leader has committed it. A finding makes the job forget any kept scan that it contradicts, so that only a new read ends the doubt.
 
-**What remains.** A file with no earlier checksum shows its damage only when it is parsed, in its turn. A finding is lost if its worker dies before any leader can be reached.
+**What remains.** A file with no earlier checksum shows its damage only when it is parsed, in its turn. A finding was [lost if its worker died](finding-dies-with-worker.md) before any leader could be reached.
 
 **Cost.** A task that meets a bad file waits for one commit. An audit computes checksums on its fetching threads. Neither was timed.
 

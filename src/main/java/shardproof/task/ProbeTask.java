@@ -48,7 +48,7 @@ public sealed interface ProbeTask<R extends Result> extends Task<R> {
     record FindCold() implements ProbeTask<Result.Named> {}
 
     /**
-     * Finds where the archive's top folder really lies, and first makes its files durable if {@code sync} is set.
+     * Finds where the archive's top folder really lies. A gate sets {@code sync}, which first makes its files durable, and delivers every worker's findings.
      *
      * @param source a source's top folder to hold the others against, in place of the archive
      */

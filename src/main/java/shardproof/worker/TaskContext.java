@@ -1,5 +1,7 @@
 package shardproof.worker;
 
+import java.util.Optional;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
@@ -72,7 +74,7 @@ public final class TaskContext {
     final int capacity;
 
     /** Is told of a bad file at once, while the task that met it goes on. */
-    volatile Consumer<Request.Finding> findings = _ -> {};
+    volatile Optional<FindingOutbox> findings = Optional.empty();
 
     private final Input<?> folders;
     private final Input<?> archive;
@@ -168,8 +170,14 @@ public final class TaskContext {
     }
 
     void tell(Chunk chunk, Refusal finding) {
-        findings.accept(new Request.Finding(job.name(), revision(), chunk, finding));
-    }
+        findings.ifPresent(outbox -> outbox.send(context.workFolder(), new Request.Finding(job.name(), revision(), chunk, finding)));
+}
+
+void relayFindings() throws IOException {
+if (findings.isPresent()) {
+findings.get().relay(context.workFolder());
+}
+}
 
     SpillDirectory newOwnDisk() {
         return new SpillDirectory(store, folder, counters::readScratch);

@@ -1,5 +1,6 @@
 package shardproof.worker;
 
+import java.util.Optional;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -97,7 +98,7 @@ public final class Worker implements AutoCloseable {
         this.runner = runner;
         this.name = name;
         this.api = api;
-        findings = new FindingOutbox(api);
+        findings = new FindingOutbox(api, store);
         this.store = store;
         this.folder = folder;
         this.slots = slots;
@@ -299,7 +300,7 @@ public final class Worker implements AutoCloseable {
                     scanners.clear();
                 }
                 TaskContext whole = new TaskContext(context, store, folder, slots, HEAP_BYTES, scanners);
-                whole.findings = findings::send;
+                whole.findings = Optional.of(findings);
                 known = new Contexts(
                         context.workFolder(),
                         whole,
