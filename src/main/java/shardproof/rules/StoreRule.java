@@ -159,9 +159,9 @@ public final class StoreRule {
                 : Refusal.at(
                         Code.SIDES_OVERLAP,
                         twin,
-                        "has the bytes of a source file and its time to the millisecond, as if a gateway served that file, which contradicts "
+                        "has the bytes of a source file and its time, as if a gateway served that file, which contradicts "
                                 + SEPARATE_COPY
-                                + ". Keep the source, and if this is a copy, write it anew to give it a time of its own");
+                                + ". Keep the source, and if this is a copy, touch the local files to give them a time of their own");
     }
 
     /** Refuses an archive file that has the bytes of {@code original}, which is said in words. */

@@ -24,14 +24,17 @@ record TwinTime(boolean local, Instant written) {
         }
     }
 
-    /** A download is often given its object's time, but then has no digits below the millisecond. */
+    /** A gateway may show only whole seconds. A download is often given its object's time, which only a fraction of a second can excuse. */
     static boolean showGateway(@Nullable TwinTime first, @Nullable TwinTime second) {
         if (first == null || second == null || first.local == second.local) {
             return false;
         }
         Instant file = (first.local ? first : second).written;
         Instant object = (first.local ? second : first).written;
-        Instant millisecond = file.truncatedTo(ChronoUnit.MILLIS);
+        if (object.getNano() == 0) {
+return object.getEpochSecond() == file.getEpochSecond();
+}
+Instant millisecond = file.truncatedTo(ChronoUnit.MILLIS);
         return !file.equals(millisecond) && millisecond.equals(object.truncatedTo(ChronoUnit.MILLIS));
     }
 }

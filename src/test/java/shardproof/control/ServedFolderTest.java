@@ -104,7 +104,7 @@ class ServedFolderTest extends OnSite {
         assumed = "visible-expiry, separate-copy";
 
         assertThat(release(BUCKET, timed(times)))
-                .containsOnly(times.apply(WRITTEN).equals(WRITTEN.truncatedTo(MILLIS)) ? Code.SIDES_OVERLAP : null);
+                .containsOnly(times.apply(WRITTEN).getEpochSecond() == WRITTEN.getEpochSecond() ? Code.SIDES_OVERLAP : null);
     }
 
     @Test
@@ -115,7 +115,21 @@ class ServedFolderTest extends OnSite {
         assertThat(release(BUCKET, timed(time -> time))).containsOnlyNulls();
     }
 
-    @Test
+    @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void aTouchTellsADownloadFromUnpackedFilesBehindAGateway(boolean download) throws IOException {
+Instant unpacked = WRITTEN.truncatedTo(SECONDS);
+setTimes(unpacked);
+assumed = "visible-expiry, separate-copy";
+Versions shown = timed(time -> download ? unpacked : time.truncatedTo(SECONDS));
+assertThat(release(BUCKET, shown)).containsOnly(Code.SIDES_OVERLAP);
+
+setTimes(WRITTEN.plusSeconds(60));
+
+assertThat(release(BUCKET, shown)).containsOnly(download ? null : Code.SIDES_OVERLAP);
+}
+
+@Test
     void anUploadFromADiskToAmazonIsACopy() throws IOException {
         archiveAt = Place.AMAZON;
 
