@@ -59,7 +59,12 @@ public final class ListingCheck {
     /** The last folder that was noted as filled. Further files in it tell nothing new. */
     private String filled = "";
 
-    public ListingCheck(Layout layout, Store store) {
+    /** The folder that was visited last, until something shows up in it. */
+private @Nullable String entered;
+
+private final List<String> emptyFolders = new ArrayList<>();
+
+public ListingCheck(Layout layout, Store store) {
         this.layout = layout;
         this.store = store;
     }
@@ -67,9 +72,9 @@ public final class ListingCheck {
     /** Takes the range's files in the store's order, in which all that lie in one folder come together. It does no I/O. */
     public void visit(StoredFile file) {
         String path = file.path();
-        first = first == null ? path : first;
-        last = path;
-        noteTable(path);
+        leaveFolder(path);
+reach(path);
+noteTable(path);
         if (path.startsWith(layout.archiveRoot())) {
             return;
         }
@@ -83,17 +88,46 @@ public final class ListingCheck {
             refuseShards(layout.shardsOf(file), Refusal.at(Code.NOT_A_REGULAR_FILE, path, HOLDS_NUL));
         } else if (RdsReport.isOne(path)) {
             reports.add(file);
-        } else if (!asFolder.endsWith("/")) {
-            noteFolder(path);
-        }
+        } else if (asFolder.endsWith("/")) {
+entered = asFolder;
+} else {
+noteFolder(path);
+}
     }
 
     /** Takes a folder that the listing has entered, which may hold no file. */
     public void visitFolder(String folder) {
         if (!folder.startsWith(layout.archiveRoot())) {
             noteStaging(folder);
-        }
-    }
+leaveFolder(folder);
+entered = folder;
+} }
+
+private void leaveFolder(String next) {
+if (entered != null && !next.startsWith(entered)) {
+emptyFolders.add(entered);
+reach(entered);
+}
+entered = null;
+}
+
+private void reach(String path) {
+first = first == null ? path : first;
+last = path;
+}
+
+private void noteEmptyBatches() throws IOException {
+for (String folder : emptyFolders) {
+BitSet shards = layout.sourceFolders().holdingBatches(folder);
+if (!shards.isEmpty() && !Layout.isHidden(folder.substring(parentOf(folder).length())) && mayBeBatch(shards.nextSetBit(0), folder) && !goesOnInAnotherRange(folder)) { noteBatches(folder, shards, false, false); } } }
+
+private boolean goesOnInAnotherRange(String folder) throws IOException {
+List<StoredFile> files = new ArrayList<>();
+if (last.startsWith(folder) || !PathRange.precedes(Objects.requireNonNull(first), folder)) {
+store.listing().visit(folder, PathRange.ALL, file -> file.path().equals(folder) || !files.add(file));
+}
+return !files.isEmpty();
+}
 
     private void noteStaging(String path) {
         for (int slash = path.indexOf('/'); slash >= 0; slash = path.indexOf('/', slash + 1)) {
@@ -123,7 +157,9 @@ public final class ListingCheck {
         }
         if (shards.cardinality() == 1) {
             sourceFolders.add(folder);
-            noteBatches(folder, shards, marker, !marker && mayBeBatch(shards.nextSetBit(0), folder));
+            if (marker || mayBeBatch(shards.nextSetBit(0), folder)) {
+noteBatches(folder, shards, marker, !marker);
+}
         } else if (shards.isEmpty() && marker) {
             BitSet below = layout.sourceFolders().holdingBatches(folder);
             if (!below.isEmpty()) {
@@ -200,6 +236,8 @@ public final class ListingCheck {
         }
         tables.values().forEach(path -> refuseTable(path, archive));
         findEmptyTemporaryFolders(topFolder);
+leaveFolder("");
+noteEmptyBatches();
         for (String staging : unfinished) {
             refuseShards(
                     layout.sourceFolders().overlapping(parentOf(staging)),

@@ -28,26 +28,29 @@ public record ListingFindings(List<Objection> objections, Map<String, Map<Intege
      * @param filled whether it holds, at any depth, a file that an export would have written
      * @param markedBatch whether one of its batches is marked
      * @param unmarkedBatch the first of its batches that is filled, but not marked
+     * @param emptyBatch the first of its batches that is neither
      */
     public record Folder(
             List<Integer> shards,
             boolean marked,
             boolean filled,
             boolean markedBatch,
-            @Nullable String unmarkedBatch) {
+            @Nullable String unmarkedBatch, @Nullable String emptyBatch) {
         Folder(List<Integer> shards, boolean marked, boolean filled) {
-            this(shards, marked, filled, false, null);
+            this(shards, marked, filled, false, null, null);
         }
 
         Folder and(Folder other) {
-            boolean keep = other.unmarkedBatch == null
-                    || (unmarkedBatch != null && unmarkedBatch.compareTo(other.unmarkedBatch) < 0);
+            
             return new Folder(
                     shards,
                     marked || other.marked,
                     filled || other.filled,
                     markedBatch || other.markedBatch,
-                    keep ? unmarkedBatch : other.unmarkedBatch);
-        }
+                    first(unmarkedBatch, other.unmarkedBatch), first(emptyBatch, other.emptyBatch)); }
+
+private static @Nullable String first(@Nullable String one, @Nullable String other) {
+return other == null || (one != null && one.compareTo(other) < 0) ? one : other;
+}
     }
 }

@@ -95,13 +95,17 @@ class LeftOutTest {
     }
 
     @Test
-    @KnownBug("an empty batch folder is no sign of an unfinished export, even beside a batch that has its _SUCCESS")
+    
     void anEmptyBatchBesideAMarkedOneIsUnfinished() throws Exception {
         write("archive/part", 1, 1);
         Files.createFile(root.resolve("source/shard=0/1/_SUCCESS"));
         Files.createDirectory(root.resolve("source/shard=0/2"));
 
         verify("notes", "path: archive/", "").expect(3);
+
+Files.createFile(root.resolve("source/shard=0/2/_SUCCESS"));
+Files.createDirectory(root.resolve("source/shard=0/.notes"));
+verify("notes", "path: archive/", "").expect(0);
     }
 
     private void write(String path, int tenant, int day) throws Exception {
