@@ -15,7 +15,7 @@ pandas stores no column for an index of evenly spaced integers. It notes the two
 | Do so for unnamed ranges too | Every slice of a frame has one, such as 100 to 199, so nearly every chunked export would be refused for its row numbers. |
 | Do so in the archive too | DuckDB, Spark and Polars do not see the column, so the archive has not kept it. |
 
-So an unnamed range is still given up without a word. A range whose length is not the file's is a column without values: pyarrow ignores it in one file, but
+So an unnamed range was given up without a word, until [we chose the refusal after all](bugs/unnamed-range-index-lost.md). A range whose length is not the file's is a column without values: pyarrow ignores it in one file, but
 such notes are left by splitting one frame into files. The note is also looked for inside `ARROW:schema`. Ranges from pandas 3.0.6 were read as it wrote them, through both
 pyarrow and fastparquet.
 

@@ -21,6 +21,11 @@ public interface RowSource {
             RowReader.BatchSink sink)
             throws FileFault;
 
+    /** Why some engine shifts a column's instants by its session's time zone; null if none does. */
+    default @Nullable FileFault zoneFault(String column, ReadOptions options) {
+        return null;
+    }
+
     /** Where the split's file stores a row, if rows before it are deleted. Both count from 0. */
     default long positionOf(long row) {
         return row;

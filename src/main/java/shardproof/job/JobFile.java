@@ -46,7 +46,15 @@ public record JobFile(Job job, byte @Nullable [] map) {
         List<Job.Source> sources = SourceSection.read(root.get("source"), shards, columns, key);
         Setting archive = root.get("archive")
                 .withKeys(SideSection.keysWith(
-                        "path", "live", "unmapped", "keptUntil", "format", "catalog", "signAs", "notReadBy"));
+                        "path",
+                        "live",
+                        "unmapped",
+                        "keptUntil",
+                        "format",
+                        "catalog",
+                        "signAs",
+                        "timeZone",
+                        "notReadBy"));
         String archivePath = pattern(archive.get("path"));
         archive.get("path").check(() -> JobRules.checkArchive(archivePath, columns, sources));
         int offenderCap = root.find("offenderCap")
@@ -63,8 +71,9 @@ public record JobFile(Job job, byte @Nullable [] map) {
                         given.check(() -> ColumnRules.checkDefaults(optional, columns, key, range, archivePath)));
         boolean live = archive.find("live").map(Setting::flag).orElse(false);
         LocalDate keptUntil = archive.find("keptUntil").map(JobFile::keptUntil).orElse(null);
-        SideSettings archiveSettings = SideSection.read(archive::find, columns, key, true)
-                .withTable(SideSection.table(archive))
+        SideSettings archiveSettings = SideSection.withNotReadBy(
+                        SideSection.read(archive::find, columns, key, true).withTable(SideSection.table(archive)),
+                        archive)
                 .withUnmapped(archive.find("unmapped")
                         .map(given -> SideSection.unmapped(given, live))
                         .orElse(null));

@@ -60,11 +60,11 @@ public final class ListingCheck {
     private String filled = "";
 
     /** The folder that was visited last, until something shows up in it. */
-private @Nullable String entered;
+    private @Nullable String entered;
 
-private final List<String> emptyFolders = new ArrayList<>();
+    private final List<String> emptyFolders = new ArrayList<>();
 
-public ListingCheck(Layout layout, Store store) {
+    public ListingCheck(Layout layout, Store store) {
         this.layout = layout;
         this.store = store;
     }
@@ -73,8 +73,8 @@ public ListingCheck(Layout layout, Store store) {
     public void visit(StoredFile file) {
         String path = file.path();
         leaveFolder(path);
-reach(path);
-noteTable(path);
+        reach(path);
+        noteTable(path);
         if (path.startsWith(layout.archiveRoot())) {
             return;
         }
@@ -89,45 +89,53 @@ noteTable(path);
         } else if (RdsReport.isOne(path)) {
             reports.add(file);
         } else if (asFolder.endsWith("/")) {
-entered = asFolder;
-} else {
-noteFolder(path);
-}
+            entered = asFolder;
+        } else {
+            noteFolder(path);
+        }
     }
 
     /** Takes a folder that the listing has entered, which may hold no file. */
     public void visitFolder(String folder) {
         if (!folder.startsWith(layout.archiveRoot())) {
             noteStaging(folder);
-leaveFolder(folder);
-entered = folder;
-} }
+            leaveFolder(folder);
+            entered = folder;
+        }
+    }
 
-private void leaveFolder(String next) {
-if (entered != null && !next.startsWith(entered)) {
-emptyFolders.add(entered);
-reach(entered);
-}
-entered = null;
-}
+    private void leaveFolder(String next) {
+        if (entered != null && !next.startsWith(entered)) {
+            emptyFolders.add(entered);
+            reach(entered);
+        }
+        entered = null;
+    }
 
-private void reach(String path) {
-first = first == null ? path : first;
-last = path;
-}
+    private void reach(String path) {
+        first = first == null ? path : first;
+        last = path;
+    }
 
-private void noteEmptyBatches() throws IOException {
-for (String folder : emptyFolders) {
-BitSet shards = layout.sourceFolders().holdingBatches(folder);
-if (!shards.isEmpty() && !Layout.isHidden(folder.substring(parentOf(folder).length())) && mayBeBatch(shards.nextSetBit(0), folder) && !goesOnInAnotherRange(folder)) { noteBatches(folder, shards, false, false); } } }
+    private void noteEmptyBatches() throws IOException {
+        for (String folder : emptyFolders) {
+            BitSet shards = layout.sourceFolders().holdingBatches(folder);
+            if (!shards.isEmpty()
+                    && !Layout.isHidden(folder.substring(parentOf(folder).length()))
+                    && mayBeBatch(shards.nextSetBit(0), folder)
+                    && !goesOnInAnotherRange(folder)) {
+                noteBatches(folder, shards, false, false);
+            }
+        }
+    }
 
-private boolean goesOnInAnotherRange(String folder) throws IOException {
-List<StoredFile> files = new ArrayList<>();
-if (last.startsWith(folder) || !PathRange.precedes(Objects.requireNonNull(first), folder)) {
-store.listing().visit(folder, PathRange.ALL, file -> file.path().equals(folder) || !files.add(file));
-}
-return !files.isEmpty();
-}
+    private boolean goesOnInAnotherRange(String folder) throws IOException {
+        List<StoredFile> files = new ArrayList<>();
+        if (last.startsWith(folder) || !PathRange.precedes(Objects.requireNonNull(first), folder)) {
+            store.listing().visit(folder, PathRange.ALL, file -> file.path().equals(folder) || !files.add(file));
+        }
+        return !files.isEmpty();
+    }
 
     private void noteStaging(String path) {
         for (int slash = path.indexOf('/'); slash >= 0; slash = path.indexOf('/', slash + 1)) {
@@ -158,8 +166,8 @@ return !files.isEmpty();
         if (shards.cardinality() == 1) {
             sourceFolders.add(folder);
             if (marker || mayBeBatch(shards.nextSetBit(0), folder)) {
-noteBatches(folder, shards, marker, !marker);
-}
+                noteBatches(folder, shards, marker, !marker);
+            }
         } else if (shards.isEmpty() && marker) {
             BitSet below = layout.sourceFolders().holdingBatches(folder);
             if (!below.isEmpty()) {
@@ -236,8 +244,8 @@ noteBatches(folder, shards, marker, !marker);
         }
         tables.values().forEach(path -> refuseTable(path, archive));
         findEmptyTemporaryFolders(topFolder);
-leaveFolder("");
-noteEmptyBatches();
+        leaveFolder("");
+        noteEmptyBatches();
         for (String staging : unfinished) {
             refuseShards(
                     layout.sourceFolders().overlapping(parentOf(staging)),

@@ -35,22 +35,25 @@ public record ListingFindings(List<Objection> objections, Map<String, Map<Intege
             boolean marked,
             boolean filled,
             boolean markedBatch,
-            @Nullable String unmarkedBatch, @Nullable String emptyBatch) {
+            @Nullable String unmarkedBatch,
+            @Nullable String emptyBatch) {
         Folder(List<Integer> shards, boolean marked, boolean filled) {
             this(shards, marked, filled, false, null, null);
         }
 
         Folder and(Folder other) {
-            
+
             return new Folder(
                     shards,
                     marked || other.marked,
                     filled || other.filled,
                     markedBatch || other.markedBatch,
-                    first(unmarkedBatch, other.unmarkedBatch), first(emptyBatch, other.emptyBatch)); }
+                    first(unmarkedBatch, other.unmarkedBatch),
+                    first(emptyBatch, other.emptyBatch));
+        }
 
-private static @Nullable String first(@Nullable String one, @Nullable String other) {
-return other == null || (one != null && one.compareTo(other) < 0) ? one : other;
-}
+        private static @Nullable String first(@Nullable String one, @Nullable String other) {
+            return other == null || (one != null && one.compareTo(other) < 0) ? one : other;
+        }
     }
 }

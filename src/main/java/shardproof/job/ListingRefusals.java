@@ -20,9 +20,10 @@ public final class ListingRefusals {
     private static final String UNMARKED =
             ": lacks the _SUCCESS that a folder beside it has, so its export never finished";
 
-    private static final String EMPTY = "is empty, and a folder beside it has a _SUCCESS, so its export never finished. Let it finish, or remove the folder if it is no part of the export";
+    private static final String EMPTY =
+            "is empty, and a folder beside it has a _SUCCESS, so its export never finished. Let it finish, or remove the folder if it is no part of the export";
 
-/** A table format comes first, because curing anything else would not help. */
+    /** A table format comes first, because curing anything else would not help. */
     private static final BinaryOperator<Refusal> FIRST =
             BinaryOperator.minBy(Comparator.comparing((Refusal refusal) -> refusal.code() != Code.TABLE_FORMAT)
                     .thenComparing(refusal -> !namesOwnBatch(refusal))
@@ -101,14 +102,23 @@ public final class ListingRefusals {
                 part.shards().forEach(shard -> refuse(shard, refusal));
             }
             if (part.emptyBatch() != null && (part.markedBatch() || shared.markedBatch())) {
-Refusal refusal = Refusal.at(Code.EXPORT_UNFINISHED, part.emptyBatch(), EMPTY);
-part.shards().forEach(shard -> refuse(shard, refusal));
-}
-if (knows(parent, owner)) {
+                Refusal refusal = Refusal.at(Code.EXPORT_UNFINISHED, part.emptyBatch(), EMPTY);
+                part.shards().forEach(shard -> refuse(shard, refusal));
+            }
+            if (knows(parent, owner)) {
                 boolean marked = part.marked() || shared.marked();
                 boolean unmarked = owner == SHARED ? anyFilled && !anyMarked : part.filled() && !marked;
                 boolean empty = owner == SHARED ? !anyFilled && !anyMarked : !part.filled() && !marked;
-note(parent, owner, new Folder(part.shards(), marked, part.filled(), marked, unmarked ? path : null, empty ? path : null));
+                note(
+                        parent,
+                        owner,
+                        new Folder(
+                                part.shards(),
+                                marked,
+                                part.filled(),
+                                marked,
+                                unmarked ? path : null,
+                                empty ? path : null));
             }
         });
     }

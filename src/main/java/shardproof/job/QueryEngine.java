@@ -3,9 +3,10 @@ package shardproof.job;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
 
-/** A query engine whose reading of tables is known. Job files and certificates hold these names. */
+/** A query engine whose reading of archives is known. Job files and certificates hold these names. */
 public enum QueryEngine {
     SPARK("spark"),
     DELTA_RS("delta-rs"),
@@ -23,6 +24,19 @@ public enum QueryEngine {
                 .findFirst()
                 .orElseThrow(
                         () -> new BadInputException("unknown engine '" + text + "': give one of " + List.of(values())));
+    }
+
+    /** Throws a {@code BadInputException} unless an archive can do without these engines. */
+    static void checkNotReadBy(List<QueryEngine> ruledOut, @Nullable TableSettings table) {
+        if (table == null) {
+            JobRules.require(List.of(SPARK).containsAll(ruledOut), "without a format, notReadBy takes only %s", SPARK);
+        } else {
+            List<QueryEngine> all = table.format().engines();
+            JobRules.require(
+                    all.containsAll(ruledOut) && !ruledOut.containsAll(all),
+                    "notReadBy takes one of %s, since the other must be able to read the table",
+                    all);
+        }
     }
 
     @JsonValue

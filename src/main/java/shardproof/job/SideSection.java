@@ -62,14 +62,15 @@ final class SideSection {
         List<Assumption> assume = section.apply("assume")
                 .map(given -> assumptions(given, archive))
                 .orElse(List.of());
-        return new SideSettings(profileName, names, uncomparedNames, globs, at, assume, units, nulls, null, null);
+        return new SideSettings(
+                profileName, names, uncomparedNames, globs, at, assume, units, nulls, null, null, List.of());
     }
 
     /** The archive's keys that make it a table; null if it has none. */
     static @Nullable TableSettings table(Setting archive) {
         String catalog = archive.find("catalog").map(Setting::text).orElse(null);
         String signAs = archive.find("signAs").map(Setting::text).orElse(null);
-        if (Stream.of("format", "catalog", "signAs", "notReadBy")
+        if (Stream.of("format", "catalog", "signAs", "timeZone")
                 .allMatch(key -> archive.find(key).isEmpty())) {
             return null;
         }
@@ -77,13 +78,15 @@ final class SideSection {
         TableSettings.Format format = archive.get("format").locate(() -> TableSettings.Format.parse(word));
         archive.find("catalog").ifPresent(given -> given.locate(() -> new TableSettings(format, catalog, null)));
         archive.find("signAs").ifPresent(given -> given.locate(() -> new TableSettings(format, catalog, signAs)));
+        String zone = archive.find("timeZone").map(Setting::text).orElse(null);
+        return archive.find("timeZone").orElse(archive).locate(() -> new TableSettings(format, catalog, signAs, zone));
+    }
+
+    static SideSettings withNotReadBy(SideSettings side, Setting archive) {
         List<String> engines = archive.find("notReadBy").map(Setting::texts).orElse(List.of());
         return archive.find("notReadBy")
                 .orElse(archive)
-                .locate(() -> new TableSettings(
-                        format,
-                        catalog,
-                        signAs,
+                .locate(() -> side.withNotReadBy(
                         engines.stream().map(QueryEngine::parse).toList()));
     }
 

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param nulls for a job's column, the text that is read as NULL
  * @param table null for plain folders, as every source is
  * @param unmapped see {@link Job#ignoresUnmapped}
+ * @param notReadBy the engines that, as the operator states, neither read nor rewrite the archive, sorted
  */
 public record SideSettings(
         @Nullable String profile,
@@ -44,7 +45,8 @@ public record SideSettings(
         @JsonInclude(NON_EMPTY) Map<String, Unit> units,
         @JsonInclude(NON_EMPTY) Map<String, String> nulls,
         @Nullable TableSettings table,
-        @Nullable Unmapped unmapped) {
+        @Nullable Unmapped unmapped,
+        @JsonInclude(NON_EMPTY) List<QueryEngine> notReadBy) {
     /** What becomes of an archive row whose value the shard map lacks, if it is not to refuse the job. */
     public enum Unmapped {
         @JsonProperty("ignore")
@@ -61,6 +63,8 @@ public record SideSettings(
         assume = JobRules.sortedSet(assume);
         units = sorted(units);
         nulls = sorted(nulls);
+        notReadBy = JobRules.sortedSet(notReadBy);
+        QueryEngine.checkNotReadBy(notReadBy, table);
     }
 
     /** Settings that give each column one name, and say nothing about its values or the store. */
@@ -76,35 +80,46 @@ public record SideSettings(
                 Map.of(),
                 Map.of(),
                 null,
-                null);
+                null,
+                List.of());
     }
 
     public SideSettings withAt(List<String> other) {
-        return new SideSettings(profile, names, uncompared, skip, other, assume, units, nulls, table, unmapped);
+        return new SideSettings(
+                profile, names, uncompared, skip, other, assume, units, nulls, table, unmapped, notReadBy);
     }
 
     public SideSettings withAssume(List<Assumption> other) {
-        return new SideSettings(profile, names, uncompared, skip, at, other, units, nulls, table, unmapped);
+        return new SideSettings(profile, names, uncompared, skip, at, other, units, nulls, table, unmapped, notReadBy);
     }
 
     public SideSettings withTable(@Nullable TableSettings other) {
-        return new SideSettings(profile, names, uncompared, skip, at, assume, units, nulls, other, unmapped);
+        return new SideSettings(profile, names, uncompared, skip, at, assume, units, nulls, other, unmapped, notReadBy);
     }
 
-    /** The engines that must get the source's rows from a table of this format. */
-    public List<QueryEngine> readersOf(TableSettings.Format format) {
-        return table != null && table.format() == format ? table.readers() : format.engines();
+    public SideSettings withNotReadBy(List<QueryEngine> other) {
+        return new SideSettings(profile, names, uncompared, skip, at, assume, units, nulls, table, unmapped, other);
+    }
+
+    /** Those of some engines that must get the source's rows from the archive. */
+    public List<QueryEngine> readersAmong(List<QueryEngine> engines) {
+        return engines.stream().filter(engine -> !notReadBy.contains(engine)).toList();
+    }
+
+    /** Only the settings that say how engines read the archive. */
+    public SideSettings ofEngines() {
+        return NONE.withTable(table).withNotReadBy(notReadBy);
     }
 
     public SideSettings withUnmapped(@Nullable Unmapped other) {
-        return new SideSettings(profile, names, uncompared, skip, at, assume, units, nulls, table, other);
+        return new SideSettings(profile, names, uncompared, skip, at, assume, units, nulls, table, other, notReadBy);
     }
 
     /** The same with other settings for single columns. */
     public SideSettings withColumns(
             Map<String, List<String>> otherNames, Map<String, Unit> otherUnits, Map<String, String> otherNulls) {
         return new SideSettings(
-                profile, otherNames, uncompared, skip, at, assume, otherUnits, otherNulls, table, unmapped);
+                profile, otherNames, uncompared, skip, at, assume, otherUnits, otherNulls, table, unmapped, notReadBy);
     }
 
     /** The same, where the settings that {@code other} has for single columns count first. */

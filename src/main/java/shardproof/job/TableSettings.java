@@ -1,14 +1,14 @@
 package shardproof.job;
 
-import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_EMPTY;
-
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.base.Ascii;
 import com.google.common.base.Enums;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
@@ -19,13 +19,13 @@ import shardproof.store.Place;
  *
  * @param catalog the table's own URL in an Iceberg REST catalog
  * @param signAs the AWS service for which the archive's keys sign each request to the catalog
- * @param notReadBy the engines that, as the operator states, neither read nor rewrite the table, sorted
+ * @param timeZone that of every Spark session which reads the table, as the operator states
  */
 public record TableSettings(
         Format format,
         @Nullable String catalog,
         @Nullable String signAs,
-        @JsonInclude(NON_EMPTY) List<QueryEngine> notReadBy) {
+        @Nullable String timeZone) {
     public enum Format {
         ICEBERG,
         DELTA;
@@ -57,26 +57,26 @@ public record TableSettings(
         JobRules.require(signAs == null || catalog != null, "signAs needs a catalog");
         JobRules.require(
                 signAs == null || signAs.matches("[a-z0-9-]{1,64}"), "signAs names an AWS service, such as glue");
-        notReadBy = JobRules.sortedSet(notReadBy);
+        JobRules.require(timeZone == null || format == Format.DELTA, "only a Delta table takes a timeZone");
         JobRules.require(
-                format.engines().containsAll(notReadBy) && !notReadBy.containsAll(format.engines()),
-                "notReadBy takes one of %s, since the other must be able to read the table",
-                format.engines());
+                timeZone == null || isZone(timeZone),
+                "timeZone takes a name such as UTC or Europe/Berlin, or an offset such as +01:00");
     }
 
     public TableSettings(Format format, @Nullable String catalog, @Nullable String signAs) {
-        this(format, catalog, signAs, List.of());
-    }
-
-    /** The engines that must get the source's rows from the table. */
-    public List<QueryEngine> readers() {
-        return format.engines().stream()
-                .filter(engine -> !notReadBy.contains(engine))
-                .toList();
+        this(format, catalog, signAs, null);
     }
 
     public static TableSettings of(Format format) {
         return new TableSettings(format, null, null);
+    }
+
+    /** Whether two archives in one folder have the same files. Null stands for plain folders. */
+    public static boolean findSameFiles(@Nullable TableSettings one, @Nullable TableSettings other) {
+        return (one == null || other == null)
+                ? Objects.equals(one, other)
+                : new TableSettings(one.format, one.catalog, one.signAs)
+                        .equals(new TableSettings(other.format, other.catalog, other.signAs));
     }
 
     /** A job's catalog, if its URL leads elsewhere on each machine. It is then pinned like a folder. */
@@ -92,6 +92,15 @@ public record TableSettings(
                 path.equals(Locations.literal(Locations.topFolder(path))),
                 "a table's path is its folder, without placeholders, since its metadata names its files");
         JobRules.require(skip.isEmpty(), "a table takes no skip, since its metadata names its files");
+    }
+
+    private static boolean isZone(String name) {
+        try {
+            var _ = ZoneId.of(name);
+            return true;
+        } catch (DateTimeException e) {
+            return false;
+        }
     }
 
     private static boolean isSafe(String url) {

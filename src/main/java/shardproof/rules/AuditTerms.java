@@ -23,7 +23,7 @@ public final class AuditTerms {
         return kept.archivePath().equals(asked.archivePath())
                 // A profile may name another endpoint, where the same path is another place.
                 && Objects.equals(own.profile(), other.profile())
-                && Objects.equals(own.table(), other.table())
+                && own.ofEngines().equals(other.ofEngines())
                 && Objects.equals(kept.keptUntil(), asked.keptUntil())
                 && kept.key().equals(asked.key())
                 && Objects.equals(kept.range(), asked.range())

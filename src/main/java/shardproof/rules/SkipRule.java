@@ -39,7 +39,7 @@ public final class SkipRule {
                 job.archivePath(),
                 archiveAt,
                 side.profile(),
-                side.table(),
+                side.ofEngines(),
                 columns,
                 columns.stream().map(job::typeOf).toList(),
                 side.names(),

@@ -1,7 +1,12 @@
 package shardproof.scan;
 
+import static shardproof.row.Encoding.HEADER_BYTES;
+
+import java.time.ZoneOffset;
 import java.util.HexFormat;
 import shardproof.job.RangeBounds;
+import shardproof.row.Encoder;
+import shardproof.row.Encoding;
 
 /**
  * What some rows hold in the range's column.
@@ -25,6 +30,23 @@ public record Extent(long rows, long nulls, String least, String greatest) {
         return nulls == rows
                 || (range.from() != null && RangeBounds.compare(bytes(greatest), 0, range.from()) < 0)
                 || (range.before() != null && RangeBounds.compare(bytes(least), 0, range.before()) >= 0);
+    }
+
+    /** For timestamps, the same with room for every offset that a time zone can have. */
+    Extent inAnyZone() {
+        long most = ZoneOffset.MAX.getTotalSeconds();
+        return new Extent(rows, nulls, shifted(least, -most), shifted(greatest, most));
+    }
+
+    private static String shifted(String value, long seconds) {
+        byte[] time = bytes(value);
+        if (time.length != HEADER_BYTES + Encoding.TIMESTAMP_BYTES) {
+            return value;
+        }
+        Encoder out = new Encoder();
+        out.putTimestamp(
+                Encoding.longAt(time, HEADER_BYTES) + seconds, Encoding.intAt(time, HEADER_BYTES + Long.BYTES));
+        return HexFormat.of().formatHex(out.toByteArray());
     }
 
     private static String outermost(String one, String other, int direction) {

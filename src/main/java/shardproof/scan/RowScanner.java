@@ -7,6 +7,7 @@ import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -195,6 +196,29 @@ public final class RowScanner implements AutoCloseable {
         }
         ReadOptions own = (given != null ? given : ReadOptions.of(job, role.owner())).with(meanings);
         ReadOptions options = ignoresOthers ? own.ignoringOthers() : own;
+        Result result = scanOrExcuse(source, role, options, groups, filter, sink);
+        Extent extent = result.extent;
+        FileFault shift = range == null ? null : source.zoneFault(names.get(range.column()), options);
+        if (shift == null
+                || extent == null
+                || result.outsideRows == 0
+                || extent.inAnyZone().misses(Objects.requireNonNull(job.rangeBounds()))) {
+            return result;
+        }
+        // A read-back fault stops only the shards with compared rows in the file, and any shard could gain these rows.
+        FileFault ofAll =
+                new FileFault(Code.TABLE_UNSUPPORTED, "its rows lie just outside the range, and " + shift.getMessage());
+        return new Result(result.rows, result.outsideRows, result.unmapped, result.unmappedRows, extent, ofAll);
+    }
+
+    private Result scanOrExcuse(
+            RowSource source,
+            FileRole.Data role,
+            ReadOptions options,
+            RowReader.RowGroups groups,
+            @Nullable RowFilter filter,
+            Consumer<RowBatch> sink)
+            throws FileFault {
         try {
             Result result = scan(source, role, options, groups, filter, sink);
             Result excused =

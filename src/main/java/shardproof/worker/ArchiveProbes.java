@@ -26,9 +26,9 @@ import shardproof.task.Result;
 /** The tasks that ask the store about the archive what no listing shows. */
 record ArchiveProbes(TaskContext context) {
     ProbeResult.Identified identify(ProbeTask.Identify task) throws IOException {
-if (task.sync()) {
-context.relayFindings();
-}
+        if (task.sync()) {
+            context.relayFindings();
+        }
         Store store = context.store;
         String archive = task.source() != null ? task.source() : context.layout.archiveRoot();
         return ask(() -> {

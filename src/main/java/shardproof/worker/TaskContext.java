@@ -1,7 +1,5 @@
 package shardproof.worker;
 
-import java.util.Optional;
-
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
@@ -9,8 +7,8 @@ import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Reply;
 import shardproof.api.Request;
@@ -170,14 +168,15 @@ public final class TaskContext {
     }
 
     void tell(Chunk chunk, Refusal finding) {
-        findings.ifPresent(outbox -> outbox.send(context.workFolder(), new Request.Finding(job.name(), revision(), chunk, finding)));
-}
+        findings.ifPresent(outbox ->
+                outbox.send(context.workFolder(), new Request.Finding(job.name(), revision(), chunk, finding)));
+    }
 
-void relayFindings() throws IOException {
-if (findings.isPresent()) {
-findings.get().relay(context.workFolder());
-}
-}
+    void relayFindings() throws IOException {
+        if (findings.isPresent()) {
+            findings.get().relay(context.workFolder());
+        }
+    }
 
     SpillDirectory newOwnDisk() {
         return new SpillDirectory(store, folder, counters::readScratch);

@@ -32,9 +32,9 @@ record TwinTime(boolean local, Instant written) {
         Instant file = (first.local ? first : second).written;
         Instant object = (first.local ? second : first).written;
         if (object.getNano() == 0) {
-return object.getEpochSecond() == file.getEpochSecond();
-}
-Instant millisecond = file.truncatedTo(ChronoUnit.MILLIS);
+            return object.getEpochSecond() == file.getEpochSecond();
+        }
+        Instant millisecond = file.truncatedTo(ChronoUnit.MILLIS);
         return !file.equals(millisecond) && millisecond.equals(object.truncatedTo(ChronoUnit.MILLIS));
     }
 }

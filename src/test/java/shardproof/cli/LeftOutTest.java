@@ -10,7 +10,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import shardproof.common.KnownBug;
 import shardproof.input.Inputs;
 
 /** A row or file is left out only if every reading leaves it out. */
@@ -95,7 +94,6 @@ class LeftOutTest {
     }
 
     @Test
-    
     void anEmptyBatchBesideAMarkedOneIsUnfinished() throws Exception {
         write("archive/part", 1, 1);
         Files.createFile(root.resolve("source/shard=0/1/_SUCCESS"));
@@ -103,9 +101,9 @@ class LeftOutTest {
 
         verify("notes", "path: archive/", "").expect(3);
 
-Files.createFile(root.resolve("source/shard=0/2/_SUCCESS"));
-Files.createDirectory(root.resolve("source/shard=0/.notes"));
-verify("notes", "path: archive/", "").expect(0);
+        Files.createFile(root.resolve("source/shard=0/2/_SUCCESS"));
+        Files.createDirectory(root.resolve("source/shard=0/.notes"));
+        verify("notes", "path: archive/", "").expect(0);
     }
 
     private void write(String path, int tenant, int day) throws Exception {

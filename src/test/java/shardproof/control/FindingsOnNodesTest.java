@@ -78,23 +78,23 @@ class FindingsOnNodesTest extends OnNodes {
     }
 
     @Test
-void itOutlivesItsWorkerToo() throws IOException {
-join("worker", sound);
-site.verify();
-String certificate = site.certificate(1);
-failWhileCutOff(Site.archive(1));
-site.start(true, false);
-Site.await(() -> reportRefused.getCount() == 0);
-site.call(new Request.Cancel("notes"));
+    void itOutlivesItsWorkerToo() throws IOException {
+        join("worker", sound);
+        site.verify();
+        String certificate = site.certificate(1);
+        failWhileCutOff(Site.archive(1));
+        site.start(true, false);
+        Site.await(() -> reportRefused.getCount() == 0);
+        site.call(new Request.Cancel("notes"));
 
-restart();
-beforeWorkersRequest = _ -> {};
-join("another", sound);
+        restart();
+        beforeWorkersRequest = _ -> {};
+        join("another", sound);
 
-assertOnlyAGoodReadOpensTheGate(sound, 1, certificate);
-}
+        assertOnlyAGoodReadOpensTheGate(sound, 1, certificate);
+    }
 
-@Test
+    @Test
     void aFailedSecondReadOutlivesItsRun() throws IOException {
         site.write("job.yaml", JOB.replace("archive/workspace={workspace}/", "archive/"));
         site.delete(Site.archive(0));

@@ -1,7 +1,5 @@
 package shardproof.control;
 
-import java.nio.file.attribute.FileTime;
-import java.nio.file.Files;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +8,8 @@ import static shardproof.reconcile.Verdict.VERIFIED;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -166,9 +166,9 @@ class PartitionedAnewTest extends OnSite {
                 store.write(
                         minio.root() + "other/text/a.parquet", MemorySegment.ofArray(file), Store.Durability.SYNCED);
                 site.write("cold/all", file);
-// A copy that happened to get its object's time would look like a gateway.
-Files.setLastModifiedTime(site.path("cold/all"), FileTime.fromMillis(0));
-String source = "path: '" + minio.root() + "other/', assume: complete-listing";
+                // A copy that happened to get its object's time would look like a gateway.
+                Files.setLastModifiedTime(site.path("cold/all"), FileTime.fromMillis(0));
+                String source = "path: '" + minio.root() + "other/', assume: complete-listing";
                 String job = job("other", ALL, source, "cold", OPTIONAL);
 
                 assertThat(release(job.replace("archive: {", "archive: {assume: separate-copy, ")))

@@ -104,7 +104,8 @@ class ServedFolderTest extends OnSite {
         assumed = "visible-expiry, separate-copy";
 
         assertThat(release(BUCKET, timed(times)))
-                .containsOnly(times.apply(WRITTEN).getEpochSecond() == WRITTEN.getEpochSecond() ? Code.SIDES_OVERLAP : null);
+                .containsOnly(
+                        times.apply(WRITTEN).getEpochSecond() == WRITTEN.getEpochSecond() ? Code.SIDES_OVERLAP : null);
     }
 
     @Test
@@ -116,20 +117,20 @@ class ServedFolderTest extends OnSite {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void aTouchTellsADownloadFromUnpackedFilesBehindAGateway(boolean download) throws IOException {
-Instant unpacked = WRITTEN.truncatedTo(SECONDS);
-setTimes(unpacked);
-assumed = "visible-expiry, separate-copy";
-Versions shown = timed(time -> download ? unpacked : time.truncatedTo(SECONDS));
-assertThat(release(BUCKET, shown)).containsOnly(Code.SIDES_OVERLAP);
+    @ValueSource(booleans = {false, true})
+    void aTouchTellsADownloadFromUnpackedFilesBehindAGateway(boolean download) throws IOException {
+        Instant unpacked = WRITTEN.truncatedTo(SECONDS);
+        setTimes(unpacked);
+        assumed = "visible-expiry, separate-copy";
+        Versions shown = timed(time -> download ? unpacked : time.truncatedTo(SECONDS));
+        assertThat(release(BUCKET, shown)).containsOnly(Code.SIDES_OVERLAP);
 
-setTimes(WRITTEN.plusSeconds(60));
+        setTimes(WRITTEN.plusSeconds(60));
 
-assertThat(release(BUCKET, shown)).containsOnly(download ? null : Code.SIDES_OVERLAP);
-}
+        assertThat(release(BUCKET, shown)).containsOnly(download ? null : Code.SIDES_OVERLAP);
+    }
 
-@Test
+    @Test
     void anUploadFromADiskToAmazonIsACopy() throws IOException {
         archiveAt = Place.AMAZON;
 

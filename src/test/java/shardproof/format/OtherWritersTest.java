@@ -143,7 +143,7 @@ class OtherWritersTest {
                 .isEqualTo(LibraryReader.read(Files.readAllBytes(path), Tables.columns(file)));
     }
 
-    /** The one exception has a deprecated minimum of 2.00, by which DuckDB finds no row for its 1.00. */
+    /** One has a deprecated minimum of 2.00, by which DuckDB finds no row for its 1.00. DuckDB and Spark fail on the other. */
     @Test
     void samplesReadBackUnlessAQueryMissesARow() throws Exception {
         List<String> refused = new ArrayList<>();
@@ -156,11 +156,12 @@ class OtherWritersTest {
                 }
             }
         }
-        assertThat(refused).containsExactly("fixed_length_decimal.parquet");
+        assertThat(refused)
+                .containsExactlyInAnyOrder("fixed_length_decimal.parquet", "non_hadoop_lz4_compressed.parquet");
         try (Connection duckDb = Tables.duckDb();
                 Statement statement = duckDb.createStatement();
-                ResultSet found =
-                        statement.executeQuery("FROM '%s' WHERE value = 1.00".formatted(sample(refused.getFirst())))) {
+                ResultSet found = statement.executeQuery(
+                        "FROM '%s' WHERE value = 1.00".formatted(sample("fixed_length_decimal.parquet")))) {
             assertThat(found.next()).isFalse();
         }
     }

@@ -12,6 +12,7 @@ import com.google.common.base.Utf8;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.math.BigInteger;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
@@ -33,7 +35,8 @@ import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.Test;
 import shardproof.common.Code;
-import shardproof.common.KnownBug;
+import shardproof.job.QueryEngine;
+import shardproof.job.SideSettings;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.row.Values;
@@ -104,7 +107,9 @@ class ReadBackTest {
     void floatBoundsSayNothingOfNaNOrOfAZerosSignUnlessTheirOrderIsTotal() throws FileFault {
         expect(true, floats(-0.0, 0.0, 1));
         expect(true, floats(0.0, -1, -0.0));
-        expect(true, floats(Double.NaN, 1, 2));
+        assertThat(faultWithoutSpark(floats(Double.NaN, 1, 2).segment())).isNull();
+        refused(floats(Double.NaN, 1, 2), "notReadBy: [spark]");
+        expect(true, floats(Double.NaN, 1, Double.NaN));
         expect(true, floats(5, 1, Double.NaN));
         expect(true, floats(5, Double.NaN, Double.NaN));
         expect(false, floats(-3, -2, 2));
@@ -118,7 +123,7 @@ class ReadBackTest {
     }
 
     @Test
-    void whatParquetJavaWritesOfSpecialValuesIsSound() throws FileFault {
+    void whatParquetJavaWritesOfSpecialValuesIsSoundButForSpark() throws FileFault {
         MessageType schema = MessageTypeParser.parseMessageType(
                 "message m { optional double d; optional float f; optional boolean b; repeated binary s (STRING); }");
         double[] special = {Double.NaN, -Double.NaN, 0.0, -0.0, Double.NEGATIVE_INFINITY, -1, 1};
@@ -143,7 +148,7 @@ class ReadBackTest {
                             .withStatisticsTruncateLength(random.nextInt(1, 9))
                             .withBloomFilterEnabled(true)
                             .withMaxBloomFilterBytes(64));
-            assertThat(Tables.readAsArchive(TestFile.segment(file)).deferred())
+            assertThat(faultWithoutSpark(TestFile.segment(file)))
                     .as("seed %d", seed)
                     .isNull();
         }
@@ -230,12 +235,16 @@ class ReadBackTest {
     }
 
     @Test
-    @KnownBug("values that Spark's filters miss are refused only in tables, and not in plain folders")
     void aDayThatSparksCalendarLacksIsRefused() throws FileFault {
         expect(
                 false,
                 new TestFile(
                         ints("v", (int) LocalDate.of(1582, 10, 10).toEpochDay()).as(ConvertedType.DATE)));
+        expect(
+                true,
+                new TestFile(ints("v", (int) LocalDate.of(1582, 10, 4).toEpochDay(), (int)
+                                LocalDate.of(1582, 10, 15).toEpochDay())
+                        .as(ConvertedType.DATE)));
     }
 
     @Test
@@ -305,6 +314,11 @@ class ReadBackTest {
     private static void expect(boolean sound, TestFile file) throws FileFault {
         FileFault fault = Tables.readAsArchive(file.segment()).deferred();
         assertThat(fault == null ? null : fault.code()).isEqualTo(sound ? null : Code.READ_BACK);
+    }
+
+    private static FileFault faultWithoutSpark(MemorySegment file) throws FileFault {
+        var options = new ReadOptions(SideSettings.NONE.withNotReadBy(List.of(QueryEngine.SPARK)), Set.of(), true);
+        return Tables.read(file, Tables.columns(file), options, PathValues.NONE).deferred();
     }
 
     private static void refused(TestFile file, String cause) throws FileFault {

@@ -201,10 +201,26 @@ class SecondSchemaTest {
     }
 
     @Test
-    void anIndexWithoutANameIsNoColumn() throws FileFault {
-        assertThat(read(indexed("null", 100, 103, 1, 3), List.of(V), ReadOptions.PLAIN)
+    void anIndexWithoutANameIsAColumnUnlessItCountsTheRows() throws FileFault {
+        assertThat(read(indexed("null", 0, 3, 1, 3), List.of(V), ReadOptions.PLAIN)
                         .rows())
                 .hasSize(3);
+        byte[] slice = indexed("null", 100, 103, 1, 3);
+        assertThat(fault(slice, List.of(V), ReadOptions.PLAIN))
+                .hasMessageContaining("__index_level_0__")
+                .returns(Code.COLUMNS_DIFFER, FileFault::code);
+        assertThat(read(slice, List.of(V), new ReadOptions(Map.of(), Set.of("__index_level_0__"), Set.of(), false))
+                        .rows())
+                .hasSize(3);
+        assertThat(read(slice, List.of(V), Tables.ARCHIVE).deferred()).isNull();
+
+        var asId = new ReadOptions(Map.of("id", "__index_level_0__"), Set.of(), Set.of(), false);
+        for (int start : List.of(0, 100)) {
+            assertThat(read(indexed("null", start, start + 1, 1, 1), List.of(V, ID), asId)
+                            .rows())
+                    .extracting(row -> Tables.text(ColumnType.INT, row.getLast()))
+                    .containsExactly("" + start);
+        }
     }
 
     @Test

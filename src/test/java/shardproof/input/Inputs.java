@@ -60,7 +60,8 @@ public record Inputs(Job job, Store store) {
 
     /** The same job, whose archive is a table that some engines do not read. */
     public static Job inTable(Job job, TableSettings.Format format, List<QueryEngine> notReadBy) {
-        return withArchive(job, job.archiveSettings().withTable(new TableSettings(format, null, null, notReadBy)));
+        return withArchive(
+                job, job.archiveSettings().withTable(TableSettings.of(format)).withNotReadBy(notReadBy));
     }
 
     public static Job withArchive(Job job, SideSettings settings) {

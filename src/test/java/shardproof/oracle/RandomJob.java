@@ -189,7 +189,7 @@ final class RandomJob {
                 key: %s
                 shards: {count: %s, column: %s, rule: %s}
                 source: {path: "%s"%s}
-                archive: {path: "%s"%s}
+                archive: {path: "%s"%s, notReadBy: spark}
                 offenderCap: %s
                 %s
                 """.formatted(

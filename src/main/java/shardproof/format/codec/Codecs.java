@@ -83,6 +83,7 @@ public final class Codecs implements AutoCloseable {
                     Brotli4jLoader.isAvailable()
                             ? nativeBrotli(in, output, offset, length)
                             : decompress(codec, in, output, offset, length);
+                case LZ4 -> hadoopLz4(in, MemorySegment.ofArray(output).asSlice(offset, length));
                 case ZSTD -> hasUsualWindow(in) && decompress(codec, in, output, offset, length);
                 default -> decompress(codec, in, output, offset, length);
             };

@@ -34,7 +34,7 @@ final class ChunkCheck {
         BLOOM_FILTER("its Bloom filter lacks a value" + MISSES),
         PAGE_INDEX("its page index gives a minimum or maximum that leaves out a value" + MISSES),
         /** Each {@link ValueTrap} has a cause of its own. */
-        TABLE("");
+        TRAPS("");
 
         final String cause;
 
@@ -52,7 +52,7 @@ final class ChunkCheck {
             Check.PANDAS,
             Check.STATISTICS,
             Check.BLOOM_FILTER,
-            Check.TABLE);
+            Check.TRAPS);
     private static final List<Check> OF_PAGE = List.of(Check.PAGE_INDEX);
 
     private final ReadContext context;
@@ -142,8 +142,8 @@ final class ChunkCheck {
     /** Takes each data page, whether or not it will be decoded. */
     void page(StoredPage page) throws FileFault {
         if (chunk != null && context.checksReadBack()) {
-            if (context.table != null) {
-                defer(context.table.pageFault(requireNonNull(column).name(), chunk.codec(), page.encoding()));
+            if (context.engines != null) {
+                defer(context.engines.pageFault(requireNonNull(column).name(), chunk.codec(), page.encoding()));
             }
             try {
                 if (!loaded && firstPage == null) {
@@ -322,8 +322,8 @@ final class ChunkCheck {
     /** Takes values of the current page. */
     private void check(List<Check> checks, StoredValues values, int count) throws FileFault {
         for (Check check : checks) {
-            if (check == Check.TABLE) {
-                defer(tableFault(values, count));
+            if (check == Check.TRAPS) {
+                defer(trapFault(values, count));
             } else if (!(check == Check.STATISTICS && pageWithinChunk) && !passes(check, values, count)) {
                 throw new FileFault(Code.FILE_DAMAGED, check.cause);
             }
@@ -340,7 +340,7 @@ final class ChunkCheck {
             case STATISTICS -> statistics == null || statistics.holdFor(values, count);
             case BLOOM_FILTER -> bloomFilter == null || bloomFilter.containsAll(values, count);
             case PAGE_INDEX -> pageClaims == null || pageClaims.holdFor(values, count);
-            case TABLE -> tableFault(values, count) == null;
+            case TRAPS -> trapFault(values, count) == null;
         };
     }
 
@@ -351,10 +351,10 @@ final class ChunkCheck {
                         .anyMatch(units -> units == TimeUnit.DAYS.toSeconds(1) * stored.parameter());
     }
 
-    private @Nullable FileFault tableFault(StoredValues values, int count) {
-        return context.table == null
+    private @Nullable FileFault trapFault(StoredValues values, int count) {
+        return context.engines == null
                 ? null
-                : context.table.valueFault(requireNonNull(chunk).leaf, statistics, values, count);
+                : context.engines.valueFault(requireNonNull(chunk).leaf, statistics, values, count);
     }
 
     private void defer(@Nullable FileFault fault) {

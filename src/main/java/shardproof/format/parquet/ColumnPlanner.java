@@ -15,6 +15,7 @@ import shardproof.format.ReadOptions;
 import shardproof.format.TableBinding;
 import shardproof.format.TableField;
 import shardproof.format.parquet.StoredColumn.Meaning;
+import shardproof.job.QueryEngine;
 import shardproof.job.Unit;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
@@ -29,18 +30,25 @@ record ColumnPlanner(Schema schema, Writer writer, ReadOptions options, Set<Stri
 
     /** What in an archive file's schema would mislead a query engine. */
     @Nullable
-    FileFault readBackFault(List<Column> columns, @Nullable TableReadBack table) throws FileFault {
-        FileFault fault = table == null ? absenceFault(columns) : table.schemaFault();
+    FileFault readBackFault(List<Column> columns, EngineChecks engines) throws FileFault {
+        FileFault fault = engines instanceof TableReadBack table ? table.schemaFault() : absenceFault(columns);
         return fault != null ? fault : SchemaCheck.fault(schema, writer, compared(columns));
     }
 
-    /** Null unless the files are the data of an archive that is a table. */
-    @Nullable
-    TableReadBack tableReadBack(List<Column> columns) throws FileFault {
+    /** For an archive's files. */
+    EngineChecks engineChecks(List<Column> columns) throws FileFault {
         TableBinding binding = options.table();
-        return binding == null || !options.archive()
-                ? null
-                : new TableReadBack(binding, options.side().readersOf(binding.format()), schema, writer, columns);
+        if (binding != null) {
+            return new TableReadBack(
+                    binding, options.side().readersAmong(binding.format().engines()), schema, writer, columns);
+        }
+        EngineChecks checks = new EngineChecks(options.side().readersAmong(List.of(QueryEngine.SPARK)), schema);
+        for (Field field : compared(columns)) {
+            for (int leaf = field.firstLeaf(); leaf < field.endLeaf(); leaf++) {
+                checks.watch(leaf, ValueTrap.inFolder(schema.leaves().get(leaf), writer));
+            }
+        }
+        return checks;
     }
 
     /** Why the job may not compare one of these columns, though earlier releases read it. */
@@ -104,6 +112,7 @@ record ColumnPlanner(Schema schema, Writer writer, ReadOptions options, Set<Stri
     /** What only pandas can read is lost with a source, and is not kept by an archive. */
     private List<PandasNote.RangeIndex> indexes(List<Column> columns, boolean repeated) {
         return writer.pandas().indexes().stream()
+                .filter(index -> !index.numbering() || isListed(index, columns))
                 .filter(index -> !options.archive() && mustRepeat(index, columns) == repeated)
                 .toList();
     }

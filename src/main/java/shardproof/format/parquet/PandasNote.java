@@ -19,15 +19,15 @@ record PandasNote(List<RangeIndex> indexes, PandasReading reading) {
     static final String KEY = "pandas";
 
     /**
-     * A named index whose values rise or fall evenly. pandas stores no column for it, and only notes its ends. An index
-     * without a name is the rows' numbering, and no column of the table.
+     * An index whose values rise or fall evenly. pandas stores no column for it, and only notes its ends.
      *
      * @param rows how many values it has, or -1 if they are not known
      * @param namesake the leaf of a stored column of integers after which it is named, or -1
+     * @param numbering whether it has no name and counts the rows from 0, so that it is a column only if the job lists it
      */
-    record RangeIndex(String name, long start, long step, long rows, int namesake) {
+    record RangeIndex(String name, long start, long step, long rows, int namesake, boolean numbering) {
         static RangeIndex unknown(String name) {
-            return new RangeIndex(name, 0, 0, -1, -1);
+            return new RangeIndex(name, 0, 0, -1, -1, false);
         }
 
         StoredColumn asLeaf() {
@@ -44,7 +44,7 @@ record PandasNote(List<RangeIndex> indexes, PandasReading reading) {
         for (JsonNode note : notes) {
             int level = 0;
             for (JsonNode index : note.path("index_columns")) {
-                if (index.path("kind").stringValue("").equals("range") && index.hasNonNull("name")) {
+                if (index.path("kind").stringValue("").equals("range")) {
                     add(indexes, range(index, level, schema, leaves));
                 }
                 level++;
@@ -55,14 +55,19 @@ record PandasNote(List<RangeIndex> indexes, PandasReading reading) {
     }
 
     private static RangeIndex range(JsonNode index, int level, Schema schema, List<StoredColumn> leaves) {
+        // pandas gives a stored index this name if it has none, or if a column has its own.
+        String byLevel = "__index_level_" + level + "__";
+        if (!index.hasNonNull("name")) {
+            boolean taken = schema.columns().stream().map(Field::name).anyMatch(byLevel::equals);
+            return range(taken ? "__index__" : byLevel, index, -1);
+        }
         String name = label(index.path("name"));
         for (Field column : schema.columns()) {
             if (column.name().equals(name)) {
                 boolean integers = column.isLeaf()
                         && !column.isRepeated()
                         && leaves.get(column.firstLeaf()).meaning().natural == ColumnType.INT;
-                // pandas gives a stored index this name if a column has its own.
-                return range("__index_level_" + level + "__", index, integers ? column.firstLeaf() : -1);
+                return range(byLevel, index, integers ? column.firstLeaf() : -1);
             }
         }
         return range(name, index, -1);
@@ -95,7 +100,8 @@ record PandasNote(List<RangeIndex> indexes, PandasReading reading) {
                 start.longValue(),
                 step.longValue(),
                 rows.bitLength() < Long.SIZE ? rows.longValue() : -1,
-                namesake);
+                namesake,
+                !index.hasNonNull("name") && start.longValue() == 0 && step.longValue() == 1);
     }
 
     private static boolean isLong(JsonNode number) {

@@ -33,7 +33,7 @@ public final class ParquetReader implements RowReader {
             List<RepeatedIndex> repeatedIndexes,
             @Nullable FileFault unsupportedFault,
             @Nullable FileFault readBackFault,
-            @Nullable TableReadBack table) {}
+            @Nullable EngineChecks engines) {}
 
     public ParquetReader(List<Column> columns) {
         this(columns, -1);
@@ -77,7 +77,7 @@ public final class ParquetReader implements RowReader {
                             : describe(field, footer.writer().leaves()));
         }
         for (PandasNote.RangeIndex index : footer.writer().pandas().indexes()) {
-            if (index.namesake() >= 0 && index.rows() == footer.rows()) {
+            if (index.numbering() || (index.namesake() >= 0 && index.rows() == footer.rows())) {
                 continue;
             }
             Column column = index.rows() == footer.rows() ? new Column(index.name(), ColumnType.INT) : null;
@@ -133,7 +133,7 @@ public final class ParquetReader implements RowReader {
             // A table format adds and renames columns, and no setting would help.
             throw tableFormat != null ? tableFormat : e;
         }
-        context.table = planned.table;
+        context.engines = planned.engines;
         refuseOrDefer(planned.unsupportedFault, options);
         if (context.checksReadBack()) {
             refuseOrDefer(FooterCheck.fault(footer), options);
@@ -194,14 +194,14 @@ public final class ParquetReader implements RowReader {
         } catch (FileFault e) {
             throw unsupported != null ? unsupported : e;
         }
-        TableReadBack table = planner.tableReadBack(columns);
+        EngineChecks engines = planner.options().archive() ? planner.engineChecks(columns) : null;
         recent.addFirst(new Planned(
                 planner,
                 plans,
                 planner.repeatedIndexes(columns),
                 unsupported,
-                planner.options().archive() ? planner.readBackFault(columns, table) : null,
-                table));
+                engines == null ? null : planner.readBackFault(columns, engines),
+                engines));
         return recent.getFirst();
     }
 

@@ -20,9 +20,9 @@ final class ReadContext implements AutoCloseable {
     /** For dictionary entries that are looked at while {@link #values} is in use. */
     final StoredValues entries = new StoredValues();
 
-    /** Null unless the file is the data of an archive that is a table. */
+    /** Null unless the file is the archive's. */
     @Nullable
-    TableReadBack table;
+    EngineChecks engines;
 
     private int sharedEntries;
     private boolean archive;

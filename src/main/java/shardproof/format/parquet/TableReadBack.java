@@ -2,8 +2,6 @@ package shardproof.format.parquet;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import java.util.List;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
@@ -20,20 +18,18 @@ import shardproof.row.Column;
 import shardproof.row.ColumnType;
 
 /** Holds the data files of one schema to what the table's engines read. One thread uses it. */
-final class TableReadBack {
+final class TableReadBack extends EngineChecks {
     private final TableSettings.Format format;
-    private final List<QueryEngine> readers;
-    private final Schema schema;
+
     private final Writer writer;
     private final TableMatch match;
-    private final ListMultimap<Integer, ValueTrap> trapsByLeaf = ArrayListMultimap.create();
+
     private @Nullable FileFault schemaFault;
 
     TableReadBack(TableBinding binding, List<QueryEngine> readers, Schema schema, Writer writer, List<Column> columns)
             throws FileFault {
+        super(readers, schema);
         format = binding.format();
-        this.readers = readers;
-        this.schema = schema;
         this.writer = writer;
         match = new TableMatch(binding, schema);
         for (Column column : columns) {
@@ -47,22 +43,11 @@ final class TableReadBack {
         return schemaFault;
     }
 
+    @Override
     @Nullable
     FileFault pageFault(String column, CompressionCodec codec, Encoding encoding) {
         FileFault fault = formFault(StoredForms.readersOf(format, codec), column, codec.name());
         return fault != null ? fault : formFault(StoredForms.readersOf(format, encoding), column, encoding.name());
-    }
-
-    /** The first trap that some values of a leaf fall into, given their chunk's statistics. */
-    @Nullable
-    FileFault valueFault(int leaf, @Nullable Claims statistics, StoredValues values, int count) {
-        for (ValueTrap trap : trapsByLeaf.get(leaf)) {
-            if (!trap.test().passes(statistics, values, count)) {
-                return trap.misreading()
-                        .fault(readers, schema.leaves().get(leaf).name(), "");
-            }
-        }
-        return null;
     }
 
     private void find(String column, TableField field, List<Field> stored) throws FileFault {
@@ -113,9 +98,7 @@ final class TableReadBack {
                             "a date was promoted to a timestamp; have an engine rewrite the file")
                     .inColumn(field.name());
         }
-        ValueTrap.all(format, field.type(), leaf, writer).stream()
-                .filter(trap -> trap.misreading().misleads(readers))
-                .forEach(trap -> trapsByLeaf.put(stored.firstLeaf(), trap));
+        watch(stored.firstLeaf(), ValueTrap.inTable(format, field.type(), leaf, writer));
         boolean onlyNulls = leaf.meaning() == StoredColumn.Meaning.OTHER
                 && stored.element().isSetLogicalType()
                 && stored.element().logicalType.isSetUNKNOWN();

@@ -13,7 +13,7 @@ import shardproof.format.SignedUuids;
 import shardproof.job.TableSettings;
 import shardproof.row.ColumnType;
 
-/** Some values of a sound file that one of a table's engines misreads. */
+/** Some values of a sound file that some engine misreads. */
 record ValueTrap(Misreading misreading, Test test) {
     private static final long SECONDS_PER_DAY = 86_400;
 
@@ -32,8 +32,23 @@ record ValueTrap(Misreading misreading, Test test) {
         boolean passes(@Nullable Claims statistics, StoredValues values, int count);
     }
 
+    /** Those of a leaf in plain folders. Spark skips no rows by what is in a list or a map. */
+    static List<ValueTrap> inFolder(StoredColumn leaf, Writer writer) {
+        if (leaf.repetition() > 0) {
+            return List.of();
+        }
+        if (leaf.physical() == Type.FLOAT || leaf.physical() == Type.DOUBLE) {
+            return List.of(ofNaN(leaf));
+        }
+        return countsDays(leaf)
+                        && leaf.physical() != Type.INT96
+                        && calendarOf(leaf, writer).equals(DayCount.ISO)
+                ? List.of(ofSkippedDays(leaf))
+                : List.of();
+    }
+
     /** Those of a leaf that the table reads as this type. */
-    static List<ValueTrap> all(TableSettings.Format format, ColumnType type, StoredColumn leaf, Writer writer) {
+    static List<ValueTrap> inTable(TableSettings.Format format, ColumnType type, StoredColumn leaf, Writer writer) {
         List<ValueTrap> traps = new ArrayList<>();
         if (leaf.physical() == Type.INT96) {
             traps.add(ofDays(Misreading.FAR_INT96, leaf, Long.MIN_VALUE, FIRST_NANO_DAY - 1));
@@ -43,14 +58,10 @@ record ValueTrap(Misreading misreading, Test test) {
             traps.add(new ValueTrap(Misreading.SIGNED_UUID, ValueTrap::holdAsSigned));
         }
         if (format == TableSettings.Format.DELTA && leaf.meaning() == StoredColumn.Meaning.FLOAT) {
-            traps.add(new ValueTrap(
-                    Misreading.BOUNDED_NAN,
-                    (statistics, values, count) ->
-                            statistics == null || !statistics.endsBelowNaN() || !hasNaN(leaf, values, count)));
+            traps.add(ofNaN(leaf));
         }
-        if (format == TableSettings.Format.DELTA
-                && (leaf.meaning() == StoredColumn.Meaning.DATE || leaf.meaning() == StoredColumn.Meaning.TIMESTAMP)) {
-            DayCount calendar = Times.of(leaf, writer, Meanings.TODAY, false).dayCount();
+        if (format == TableSettings.Format.DELTA && countsDays(leaf)) {
+            DayCount calendar = calendarOf(leaf, writer);
             if (!calendar.equals(DayCount.ISO)) {
                 traps.add(ofDays(
                         Misreading.LEGACY_CALENDAR,
@@ -59,10 +70,29 @@ record ValueTrap(Misreading misreading, Test test) {
                         calendar.agreesFromSecond() / SECONDS_PER_DAY - 1));
             }
             if (leaf.physical() != Type.INT96) {
-                traps.add(ofDays(Misreading.SKIPPED_DAY, leaf, FIRST_SKIPPED_DAY, LAST_SKIPPED_DAY));
+                traps.add(ofSkippedDays(leaf));
             }
         }
         return traps;
+    }
+
+    private static boolean countsDays(StoredColumn leaf) {
+        return leaf.meaning() == StoredColumn.Meaning.DATE || leaf.meaning() == StoredColumn.Meaning.TIMESTAMP;
+    }
+
+    private static DayCount calendarOf(StoredColumn leaf, Writer writer) {
+        return Times.of(leaf, writer, Meanings.TODAY, false).dayCount();
+    }
+
+    private static ValueTrap ofNaN(StoredColumn leaf) {
+        return new ValueTrap(
+                Misreading.BOUNDED_NAN,
+                (statistics, values, count) ->
+                        statistics == null || !statistics.endsBelowNaN() || !hasNaN(leaf, values, count));
+    }
+
+    private static ValueTrap ofSkippedDays(StoredColumn leaf) {
+        return ofDays(Misreading.SKIPPED_DAY, leaf, FIRST_SKIPPED_DAY, LAST_SKIPPED_DAY);
     }
 
     /** Catches the dates and timestamps from one day to another, both included. */
@@ -71,7 +101,15 @@ record ValueTrap(Misreading misreading, Test test) {
         long perDay = Math.max(1, SECONDS_PER_DAY * leaf.parameter());
         long from = LongMath.saturatedMultiply(first, perDay);
         long to = LongMath.saturatedAdd(LongMath.saturatedMultiply(last, perDay), perDay - 1);
-        return new ValueTrap(misreading, (_, values, count) -> {
+        Bounds later = new Bounds.Integers(LongMath.saturatedAdd(to, 1), Long.MAX_VALUE, 0);
+        return new ValueTrap(misreading, (statistics, values, count) -> {
+            // The values are held to these bounds anyway.
+            if (!int96
+                    && statistics != null
+                    && !statistics.bounds().isEmpty()
+                    && later.covers(statistics.bounds().getFirst())) {
+                return true;
+            }
             boolean caught = false;
             for (int i = 0; i < count; i++) {
                 long stored = int96 ? Times.dayOfInt96(values.data, values.offsets[i]) : values.numbers[i];

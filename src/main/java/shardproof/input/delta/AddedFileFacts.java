@@ -3,11 +3,14 @@ package shardproof.input.delta;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static shardproof.input.table.MetadataRows.field;
 
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import shardproof.common.Json;
@@ -19,6 +22,7 @@ import shardproof.input.table.DeletedRows;
 import shardproof.input.table.FieldClaim;
 import shardproof.input.table.TableFaults;
 import shardproof.input.table.TableFile;
+import shardproof.input.table.Uncompared;
 import shardproof.row.ColumnType;
 import shardproof.row.Encoder;
 import shardproof.row.Encoding;
@@ -29,7 +33,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.node.MissingNode;
 
-/** Turns an action that adds a file into what it says of the job's columns. */
+/** Turns an action that adds a file into what it says of the table's columns. */
 record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
     private static final ObjectReader STATISTICS =
             Json.MAPPER.reader().with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
@@ -47,9 +51,10 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
         }
     }
 
-    /** The struct in which a checkpoint may keep the statistics of the job's columns, instead of as text. */
+    /** The struct in which a checkpoint may keep the statistics, instead of as text. */
     TableField parsedStatistics() {
-        List<TableField> fields = schema.binding().fields();
+        List<TableField> fields = Stream.concat(schema.binding().fields().stream(), schema.uncompared().stream())
+                .toList();
         List<TableField> parts = new ArrayList<>(List.of(field("numRecords", ColumnType.INT)));
         addStruct(parts, "minValues", fields, false);
         addStruct(parts, "maxValues", fields, false);
@@ -63,24 +68,72 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
                 new Statistics(stated.path("minValues"), stated.path("maxValues"), stated.path("nullCount"));
         Long records = count(stated.path("numRecords"));
         List<FieldClaim> claims = new ArrayList<>();
-        List<TableFile.Flaw> flaws = new ArrayList<>(0);
+        List<TableFile.Flaw> flaws = new ArrayList<>(schema.flaws());
         List<TableField> fields = new ArrayList<>();
         for (TableField field : schema.binding().fields()) {
             if (field.storedNames().isEmpty()) {
                 fields.add(field);
-            } else if (schema.partitioned().contains(field.storedNames().getFirst())) {
+            } else if (isPartition(field)) {
                 // The log decides, so a file that stores the column too must agree with it.
-                var partition = new FieldClaim.Partition(
-                        FieldClaim.Partition.IDENTITY, partitionValue(path, add, field, flaws));
-                claims.add(new FieldClaim(List.of(field.name()), null, null, null, null, null, List.of(partition)));
+                claims.add(partitionClaim(path, add, field, flaws));
                 fields.add(withoutDefault(claims.getLast().bind(field)));
             } else {
+                addWidths(field, List.of(), claims);
                 addClaims(field, List.of(), statistics.of(field), records, claims, flaws);
                 fields.add(field);
             }
         }
+
+        List<FieldClaim> otherClaims = new ArrayList<>(0);
+        List<TableField> others = new ArrayList<>(0);
+        for (TableField field : schema.uncompared()) {
+            if (!isPartition(field)) {
+                addClaims(field, List.of(), statistics.of(field), records, otherClaims, flaws);
+                others.add(field);
+            } else if (schema.generated().stream().anyMatch(each -> each.base().equals(field.storedNames()))) {
+                others.add(partitionClaim(path, add, field, flaws).bind(field));
+            }
+        }
+        for (GeneratedPartition generated : schema.generated()) {
+            String value = partitionValue(path, add, generated.partition(), new ArrayList<>());
+            generated.addClaim(fields, value, claims);
+            generated.addClaim(others, value, otherClaims);
+        }
         return new TableFile(
-                table.id(), schema.binding().with(fields), records, DeletedRows.encode(deleted), claims, flaws);
+                table.id(),
+                schema.binding().with(fields),
+                records,
+                DeletedRows.encode(deleted),
+                claims,
+                flaws,
+                Uncompared.of(others, otherClaims));
+    }
+
+    private boolean isPartition(TableField field) {
+        return schema.partitioned().contains(field.storedNames().getFirst());
+    }
+
+    private FieldClaim partitionClaim(String path, JsonNode add, TableField field, List<TableFile.Flaw> flaws)
+            throws InputException {
+        return FieldClaim.ofPartition(
+                List.of(field.name()), FieldClaim.Partition.IDENTITY, partitionValue(path, add, field, flaws));
+    }
+
+    /** A file may store a byte or a short as an int, which engines cut. */
+    private static void addWidths(TableField field, List<String> above, List<FieldClaim> claims) {
+        if (field.type() == ColumnType.STRUCT) {
+            field.children().forEach(child -> addWidths(child, FieldClaim.pathOf(above, field), claims));
+        } else if (field.type() == ColumnType.INT && field.width() < Integer.SIZE) {
+            int most = (1 << (field.width() - 1)) - 1;
+            claims.add(new FieldClaim(
+                    FieldClaim.pathOf(above, field),
+                    HEX.formatHex(parse(field, "" + ~most)),
+                    HEX.formatHex(parse(field, "" + most)),
+                    null,
+                    null,
+                    null,
+                    List.of()));
+        }
     }
 
     /** A partition's column takes no default, although its files lack it. */
@@ -93,15 +146,18 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
 
     private static void addStruct(List<TableField> parts, String name, List<TableField> fields, boolean counts) {
         List<TableField> children = new ArrayList<>();
+        // A struct comes twice if only some of its fields are compared.
+        ListMultimap<String, TableField> structs = LinkedListMultimap.create();
         for (TableField field : fields) {
             for (String stored : field.storedNames()) {
                 if (field.type() == ColumnType.STRUCT) {
-                    addStruct(children, stored, field.children(), counts);
+                    structs.putAll(stored, field.children());
                 } else if (counts || hasBounds(field)) {
                     children.add(field(stored, counts ? ColumnType.INT : field.type()));
                 }
             }
         }
+        structs.keySet().forEach(stored -> addStruct(children, stored, structs.get(stored), counts));
         if (!children.isEmpty()) {
             parts.add(field(name, ColumnType.STRUCT, children.toArray(TableField[]::new)));
         }
@@ -133,18 +189,6 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
         if (field.type() == ColumnType.STRUCT) {
             field.children().forEach(child -> addClaims(child, names, statistics.of(child), records, claims, flaws));
             return;
-        }
-        if (field.type() == ColumnType.INT && field.width() < Integer.SIZE) {
-            // A file may store a byte or a short as an int, which engines cut.
-            int most = (1 << (field.width() - 1)) - 1;
-            claims.add(new FieldClaim(
-                    names,
-                    HEX.formatHex(parse(field, "" + ~most)),
-                    HEX.formatHex(parse(field, "" + most)),
-                    null,
-                    null,
-                    null,
-                    List.of()));
         }
         // The rows are held to this count, so then there is no value that a bound could hide.
         boolean onlyNulls = records != null && records.equals(count(statistics.nulls()));
@@ -218,7 +262,7 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
             }
             return HEX.formatHex(field.absentValue());
         }
-        if (schema.zoned().contains(name) && !ZONED.matcher(text).matches()) {
+        if (schema.shifted().contains(name) && !ZONED.matcher(text).matches()) {
             flaws.add(new TableFile.Flaw(field.name(), Misreading.ZONELESS_PARTITION));
         } else if (field.type() == ColumnType.DECIMAL && field.width() > 0 && text.startsWith("-")) {
             flaws.add(new TableFile.Flaw(field.name(), Misreading.NEGATIVE_PARTITION));

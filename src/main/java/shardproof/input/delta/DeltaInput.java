@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import shardproof.format.RowReader;
@@ -77,6 +78,11 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
         }
         List<StoredFile> metadata = Lists.newArrayList(Iterables.concat(state.checkpointFiles(), segment.commits()));
         return new Snapshot<>(Long.toString(segment.version()), parts, metadata, state.totals(folder));
+    }
+
+    @Override
+    public UnaryOperator<byte[]> transform(TableField field, String name) {
+        return GeneratedPartition.function(field, name);
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import shardproof.format.TableBinding;
 import shardproof.format.TableField;
+import shardproof.input.table.TableFile;
 import shardproof.input.table.TableSchema;
 import shardproof.row.ColumnType;
 import tools.jackson.databind.JsonNode;
@@ -24,9 +25,16 @@ final class DeltaSchema extends TableSchema<JsonNode> {
      * A schema that is bound to a job.
      *
      * @param partitioned the physical names of the partition columns
-     * @param zoned those of the columns that hold instants
+     * @param shifted those of the columns whose instants Spark may take in another zone than UTC, unless they name one
+     * @param flaws those that every file has
      */
-    record Bound(TableBinding binding, Set<String> partitioned, Set<String> zoned) {}
+    record Bound(
+            TableBinding binding,
+            Set<String> partitioned,
+            Set<String> shifted,
+            List<TableField> uncompared,
+            List<GeneratedPartition> generated,
+            List<TableFile.Flaw> flaws) {}
 
     DeltaSchema(String path, boolean mapped) {
         super(path);
@@ -83,6 +91,10 @@ final class DeltaSchema extends TableSchema<JsonNode> {
             case "struct" -> field(field, jobName, ColumnType.STRUCT, 0);
             default -> null;
         };
+    }
+
+    static boolean holdsInstants(JsonNode field) {
+        return field.path("type").asString("").equals("timestamp");
     }
 
     String physicalName(JsonNode field) {

@@ -3,8 +3,12 @@ package shardproof.input.delta;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import shardproof.common.Json;
 import shardproof.format.FileFault;
@@ -12,7 +16,9 @@ import shardproof.format.TableBinding;
 import shardproof.format.TableField;
 import shardproof.input.InputException;
 import shardproof.input.table.TableFaults;
+import shardproof.input.table.TableFile;
 import shardproof.input.table.TableProjection;
+import shardproof.job.QueryEngine;
 import shardproof.job.TableSettings;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -120,19 +126,32 @@ final class DeltaTable {
             DeltaSchema fields = new DeltaSchema(path, !mappingMode.equals("none"));
             List<JsonNode> columns = schema.required("fields").valueStream().toList();
             List<TableField> bound = fields.bind(projection, columns);
+            List<JsonNode> partitions = columns.stream()
+                    .filter(column -> partitionColumns.stream().anyMatch(fields.name(column)::equalsIgnoreCase))
+                    .toList();
+            TableSettings settings = projection.side().table();
+            String zone = settings == null ? null : settings.timeZone();
+            boolean inUtc = zone != null && ZoneId.of(zone).normalized().equals(ZoneOffset.UTC);
+            List<GeneratedPartition> generated = new ArrayList<>();
+            List<TableFile.Flaw> flaws = new ArrayList<>();
+            if (!projection.side().notReadBy().contains(QueryEngine.SPARK)) {
+                partitions.forEach(
+                        column -> Optional.ofNullable(GeneratedPartition.of(fields, columns, column, zone, flaws))
+                                .ifPresent(generated::add));
+            }
             return new DeltaSchema.Bound(
                     new TableBinding(
                             TableSettings.Format.DELTA,
                             mappingMode.equals("id") ? TableBinding.Match.IDS : TableBinding.Match.NAMES,
                             bound),
-                    columns.stream()
-                            .filter(column -> partitionColumns.stream().anyMatch(fields.name(column)::equalsIgnoreCase))
+                    partitions.stream().map(fields::physicalName).collect(toSet()),
+                    partitions.stream()
+                            .filter(column -> !inUtc && DeltaSchema.holdsInstants(column))
                             .map(fields::physicalName)
                             .collect(toSet()),
-                    columns.stream()
-                            .filter(column -> column.path("type").asString("").equals("timestamp"))
-                            .map(fields::physicalName)
-                            .collect(toSet()));
+                    fields.uncompared(projection, columns),
+                    generated,
+                    flaws);
         } catch (JacksonException e) {
             throw TableFaults.damaged(path, "the table's schema is malformed");
         }

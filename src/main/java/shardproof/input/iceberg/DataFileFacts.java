@@ -25,11 +25,12 @@ import shardproof.input.table.FieldClaim;
 import shardproof.input.table.TableFaults;
 import shardproof.input.table.TableFile;
 import shardproof.input.table.TableProjection;
+import shardproof.input.table.Uncompared;
 import shardproof.job.TableSettings;
 import shardproof.row.ColumnType;
 import shardproof.row.Encoder;
 
-/** Turns a manifest's entry into what it says of the job's columns. */
+/** Turns a manifest's entry into what it says of the table's columns. */
 final class DataFileFacts {
     /** Only Parquet's magic number comes before it. */
     private static final long FIRST_ROW_GROUP_OFFSET = 4;
@@ -37,6 +38,7 @@ final class DataFileFacts {
     private final TableMetadata table;
     private final TableBinding.Match match;
     private final List<TableField> fields;
+    private final List<TableField> uncompared;
 
     /** The library makes a view of a map each time that it is asked for one. */
     private record Entry(
@@ -46,15 +48,15 @@ final class DataFileFacts {
             @Nullable Map<Integer, ByteBuffer> lower,
             @Nullable Map<Integer, ByteBuffer> upper,
             Encoder encoder,
-            List<FieldClaim> claims,
             List<TableFile.Flaw> flaws) {}
 
     DataFileFacts(TableProjection projection, String path, TableMetadata table) throws InputException {
         this.table = table;
         String mapping = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
         match = mapping == null ? TableBinding.Match.IDS : TableBinding.Match.IDS_OR_NAMES;
-        fields = new IcebergSchema(path, mapping == null ? null : NameMappingParser.fromJson(mapping))
-                .bind(projection, table.schema().columns());
+        IcebergSchema schema = new IcebergSchema(path, mapping == null ? null : NameMappingParser.fromJson(mapping));
+        fields = schema.bind(projection, table.schema().columns());
+        uncompared = schema.uncompared(projection, table.schema().columns());
     }
 
     TableFile describe(String path, DataFile file, RoaringBitmap deleted) throws InputException {
@@ -67,6 +69,7 @@ final class DataFileFacts {
                             + " before them. Add the file to the table anew");
         }
         List<FieldClaim> claims = new ArrayList<>();
+
         try {
             var entry = new Entry(
                     path,
@@ -75,33 +78,48 @@ final class DataFileFacts {
                     file.lowerBounds(),
                     file.upperBounds(),
                     new Encoder(),
-                    claims,
                     new ArrayList<>(0));
             return new TableFile(
                     Objects.requireNonNullElse(table.uuid(), ""),
-                    new TableBinding(TableSettings.Format.ICEBERG, match, bind(entry, fields, List.of())),
+                    new TableBinding(TableSettings.Format.ICEBERG, match, bind(entry, fields, List.of(), claims)),
                     file.recordCount(),
                     DeletedRows.encode(deleted),
                     claims,
-                    entry.flaws);
+                    entry.flaws,
+                    uncomparedOf(entry));
         } catch (RuntimeException e) {
             throw TableFaults.damaged(path, "its partition or its bounds are no values of their types");
         }
     }
 
+    /** Metadata that cannot be read is only a flaw here, so that an audit still gets the compared rows. */
+    private @Nullable Uncompared uncomparedOf(Entry entry) {
+        List<TableField> bound = new ArrayList<>(0);
+        List<FieldClaim> claims = new ArrayList<>(0);
+        for (TableField field : uncompared) {
+            try {
+                bound.addAll(bind(entry, List.of(field), List.of(), claims));
+            } catch (InputException | RuntimeException e) {
+                entry.flaws.add(new TableFile.Flaw(field.name(), Misreading.UNREADABLE_CLAIMS));
+            }
+        }
+        return Uncompared.of(bound, claims);
+    }
+
     /** Gives each field the value of its identity partition, and collects the claims. Only structs have fields with any. */
-    private List<TableField> bind(Entry entry, List<TableField> siblings, List<String> above) throws InputException {
+    private List<TableField> bind(Entry entry, List<TableField> siblings, List<String> above, List<FieldClaim> claims)
+            throws InputException {
         List<TableField> bound = new ArrayList<>();
         for (TableField field : siblings) {
             List<String> names = FieldClaim.pathOf(above, field);
             if (field.id() == TableField.NO_ID || field.type() == ColumnType.LIST || field.type() == ColumnType.MAP) {
                 bound.add(field);
             } else if (field.type() == ColumnType.STRUCT) {
-                bound.add(field.with(null, bind(entry, field.children(), names)));
+                bound.add(field.with(null, bind(entry, field.children(), names, claims)));
             } else {
                 FieldClaim claim = claim(entry, field.id(), names);
                 if (!claim.claimsNothing()) {
-                    entry.claims.add(claim);
+                    claims.add(claim);
                 }
                 bound.add(claim.bind(field));
             }

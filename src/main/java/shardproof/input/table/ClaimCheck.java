@@ -66,7 +66,8 @@ final class ClaimCheck implements ColumnCheck {
         boolean holds(byte[] encoded) {
             byte[] found = transform.apply(encoded);
             // The tags may differ, since the job may read text as bytes.
-            return !Encoding.isNull(value, 0) && Arrays.equals(found, 1, found.length, value, 1, value.length);
+            return Encoding.isNull(value, 0) == Encoding.isNull(found, 0)
+                    && Arrays.equals(found, 1, found.length, value, 1, value.length);
         }
     }
 

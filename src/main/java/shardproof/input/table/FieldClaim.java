@@ -39,6 +39,10 @@ public record FieldClaim(
         partitions = requireNonNullElse(partitions, List.of());
     }
 
+    public static FieldClaim ofPartition(List<String> path, String transform, String value) {
+        return new FieldClaim(path, null, null, null, null, null, List.of(new Partition(transform, value)));
+    }
+
     public static List<String> pathOf(List<String> above, TableField field) {
         return above.isEmpty()
                 ? List.of(field.name())

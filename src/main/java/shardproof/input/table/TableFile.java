@@ -27,12 +27,28 @@ public record TableFile(
         @Nullable Long records,
         @Nullable String deleted,
         @JsonInclude(NON_EMPTY) List<FieldClaim> claims,
-        @JsonInclude(NON_EMPTY) List<Flaw> flaws) {
+        @JsonInclude(NON_EMPTY) List<Flaw> flaws,
+        @Nullable Uncompared uncompared) {
     public record Flaw(String column, Misreading misreading) {}
 
     public TableFile {
         claims = requireNonNullElse(claims, List.of());
         flaws = requireNonNullElse(flaws, List.of());
+    }
+
+    /** The same file, as if the job compared just its other fields; null if the table claims nothing of those. */
+    @Nullable
+    TableFile ofUncompared() {
+        return uncompared == null
+                ? null
+                : new TableFile(
+                        table,
+                        binding.with(uncompared.fields()),
+                        records,
+                        deleted,
+                        uncompared.claims(),
+                        List.of(),
+                        null);
     }
 
     public static TableFile of(Split split) {

@@ -26,7 +26,7 @@ public final class TableFileText {
     private record Head(String table, TableBinding binding, String text) {
         static Head of(TableFile file) {
             String whole = Json.MAPPER.writeValueAsString(
-                    new TableFile(file.table(), file.binding(), null, null, List.of(), List.of()));
+                    new TableFile(file.table(), file.binding(), null, null, List.of(), List.of(), null));
             return new Head(file.table(), file.binding(), whole.substring(0, whole.length() - 1));
         }
     }
@@ -56,6 +56,9 @@ public final class TableFileText {
         if (!file.flaws().isEmpty()) {
             text.append(",\"flaws\":").append(Json.MAPPER.writeValueAsString(file.flaws()));
         }
+        if (file.uncompared() != null) {
+            text.append(",\"uncompared\":").append(Json.MAPPER.writeValueAsString(file.uncompared()));
+        }
         return new Split(stored, text.append('}').toString());
     }
 
@@ -70,6 +73,7 @@ public final class TableFileText {
         String deleted = null;
         List<FieldClaim> claims = new ArrayList<>();
         List<TableFile.Flaw> flaws = List.of();
+        Uncompared uncompared = null;
         if (rest[0] == ',') {
             rest[0] = '{';
             try (JsonParser json = Json.MAPPER.createParser(rest)) {
@@ -82,6 +86,10 @@ public final class TableFileText {
                             json.nextToken();
                             flaws = List.of(json.readValueAs(TableFile.Flaw[].class));
                         }
+                        case "uncompared" -> {
+                            json.nextToken();
+                            uncompared = json.readValueAs(Uncompared.class);
+                        }
                         case "claims" -> {
                             json.nextToken();
                             while (json.nextToken().isStructStart()) {
@@ -93,7 +101,7 @@ public final class TableFileText {
                 }
             }
         }
-        return new TableFile(known.table, known.binding, records, deleted, claims, flaws);
+        return new TableFile(known.table, known.binding, records, deleted, claims, flaws, uncompared);
     }
 
     private static Head parseHead(String text) {

@@ -43,9 +43,7 @@ public record TableProjection(
                 Stream.concat(terms.columns().stream(), others.stream()).toList(),
                 Stream.concat(terms.optional().stream(), Column.names(others).stream())
                         .toList(),
-                SideSettings.NONE
-                        .withColumns(names, Map.of(), Map.of())
-                        .withTable(job.archiveSettings().table()),
+                job.archiveSettings().ofEngines().withColumns(names, Map.of(), Map.of()),
                 false);
     }
 

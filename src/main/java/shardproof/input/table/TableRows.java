@@ -18,6 +18,7 @@ import org.roaringbitmap.RoaringBitmap;
 import shardproof.common.Code;
 import shardproof.format.FileContent;
 import shardproof.format.FileFault;
+import shardproof.format.Misreading;
 import shardproof.format.PathValues;
 import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;
@@ -26,7 +27,6 @@ import shardproof.format.TableField;
 import shardproof.format.parquet.ParquetReader;
 import shardproof.input.RowSource;
 import shardproof.job.QueryEngine;
-import shardproof.job.SideSettings;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.row.Encoder;
@@ -46,6 +46,7 @@ final class TableRows implements RowSource {
     private final BiFunction<TableField, String, UnaryOperator<byte[]>> transforms;
     private final RoaringBitmap deleted;
     private final FileCounts counts;
+    private final @Nullable TableRows uncompared;
 
     TableRows(
             TableFile file,
@@ -56,6 +57,8 @@ final class TableRows implements RowSource {
         this.transforms = transforms;
         deleted = DeletedRows.decode(file.deleted());
         counts = new FileCounts(file.records(), deleted);
+        TableFile others = file.ofUncompared();
+        uncompared = others == null ? null : new TableRows(others, content, transforms);
     }
 
     @Override
@@ -81,19 +84,21 @@ final class TableRows implements RowSource {
                         && (!claimsOf(column).isEmpty() || DeclaredCheck.isNeeded(fieldOf(column))))
                 .map(column -> fieldOf(column).column())
                 .toList();
-        if (retyped.isEmpty() || read.deferredFault() != null) {
-            return read;
+        FileFault fault = read.deferredFault();
+        if (fault == null && !retyped.isEmpty()) {
+            fault = check(bytes, retyped, options, groups);
         }
-        try (RowReader second = new ParquetReader(retyped)) {
-            ReadOptions plain =
-                    new ReadOptions(SideSettings.NONE.withTable(options.side().table()), Set.of(), true);
-            RowReader.BatchSink everyColumn = batch -> {
-                for (int column = 0; column < retyped.size(); column++) {
-                    batch.takeValues(column);
-                }
-            };
-            return readAndCheck(bytes, second, plain, groups, everyColumn);
+        if (fault == null && uncompared != null && options.archive() && !options.ignoresOthers()) {
+            fault = uncompared.checkUncompared(bytes, options, groups);
         }
+        return new RowReader.Result(read.rows(), fault);
+    }
+
+    @Override
+    public @Nullable FileFault zoneFault(String column, ReadOptions options) {
+        return file.flaws().contains(new TableFile.Flaw(column, Misreading.ZONELESS_PARTITION))
+                ? Misreading.ZONELESS_PARTITION.fault(readers(options), column, "")
+                : null;
     }
 
     @Override
@@ -105,6 +110,45 @@ final class TableRows implements RowSource {
         return position;
     }
 
+    private @Nullable FileFault check(
+            FileContent bytes, List<Column> columns, ReadOptions options, RowReader.RowGroups groups) throws FileFault {
+        try (RowReader reader = new ParquetReader(columns)) {
+            ReadOptions plain = new ReadOptions(options.side().ofEngines(), Set.of(), true);
+            RowReader.BatchSink everyColumn = batch -> {
+                for (int column = 0; column < columns.size(); column++) {
+                    batch.takeValues(column);
+                }
+            };
+            return readAndCheck(bytes, reader, plain, groups, everyColumn).deferredFault();
+        }
+    }
+
+    /** The compared rows have been read, so no fault of these columns may keep them from an audit. */
+    private @Nullable FileFault checkUncompared(FileContent bytes, ReadOptions options, RowReader.RowGroups groups)
+            throws FileFault {
+        FileFault fault;
+        try {
+            fault = check(
+                    bytes,
+                    file.binding().fields().stream().map(TableField::column).toList(),
+                    options,
+                    groups);
+        } catch (FileFault e) {
+            if (!e.liesInFile()) {
+                throw e;
+            }
+            fault = e;
+        }
+        return fault == null || fault.code() == Code.READ_BACK
+                ? fault
+                : ClaimCheck.readBack(
+                        "an uncompared column with statistics cannot be read (" + fault.getMessage() + ")");
+    }
+
+    private List<QueryEngine> readers(ReadOptions options) {
+        return options.side().readersAmong(file.binding().format().engines());
+    }
+
     private RowReader.Result readAndCheck(
             FileContent bytes,
             RowReader reader,
@@ -114,7 +158,7 @@ final class TableRows implements RowSource {
             throws FileFault {
         List<Column> columns = reader.columns();
         TableBinding binding = bindingFor(columns);
-        List<QueryEngine> readers = options.side().readersOf(binding.format());
+        List<QueryEngine> readers = readers(options);
         List<ClaimCheck> ofClaims = new ArrayList<>();
         List<ColumnCheck> checks = new ArrayList<>();
         for (int index = 0; index < columns.size(); index++) {

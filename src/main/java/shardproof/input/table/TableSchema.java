@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
@@ -15,8 +16,7 @@ import shardproof.row.Column;
 import shardproof.row.ColumnType;
 
 /**
- * Pairs a job's columns with a table's current ones. The result leaves out all that the job does not compare, so that
- * other columns can come and go without changing any split.
+ * Pairs a job's columns with a table's current ones.
  *
  * @param <F> the format's own description of a field
  */
@@ -59,6 +59,31 @@ public abstract class TableSchema<F> {
         unlisted.removeAll(side.uncompared());
         requireListed(projection, unlisted, "the table");
         return bound;
+    }
+
+    /** All that {@link #bind} leaves out and that can be read, under the table's own names and without its declarations. */
+    public final List<TableField> uncompared(TableProjection projection, List<F> fields) {
+        return projection.columns().isEmpty() ? List.of() : beside(projection.columns(), projection.side(), fields);
+    }
+
+    private List<TableField> beside(List<Column> compared, SideSettings side, List<F> fields) {
+        List<TableField> others = new ArrayList<>();
+        for (F field : fields) {
+            Optional<Column> listed = compared.stream()
+                    .filter(column -> side.namesInFiles(column.name()).contains(name(field)))
+                    .findFirst();
+            TableField own = describe(field, name(field));
+            if (own == null || (listed.isPresent() && own.type() != ColumnType.STRUCT)) {
+                continue;
+            }
+            List<F> parts = own.type().isNested() ? children(field) : List.of();
+            List<TableField> children =
+                    beside(listed.map(Column::children).orElse(List.of()), SideSettings.NONE, parts);
+            if (own.type() == ColumnType.STRUCT ? !children.isEmpty() : children.size() == parts.size()) {
+                others.add(own.with(own.absent(), children).declaring(TableField.Declared.NOTHING));
+            }
+        }
+        return others;
     }
 
     /** Those of some fields whose types can be read at every depth. */

@@ -17,6 +17,7 @@ import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.job.SideSettings;
 import shardproof.job.SkipGlobs;
+import shardproof.job.TableSettings;
 import shardproof.rules.Terms;
 
 /**
@@ -92,7 +93,7 @@ public record Home(
      */
     public boolean covers(Home other) {
         return holds(other)
-                && Objects.equals(settings.table(), other.settings.table())
+                && TableSettings.findSameFiles(settings.table(), other.settings.table())
                 && other.settings.skip().containsAll(settings.skip());
     }
 

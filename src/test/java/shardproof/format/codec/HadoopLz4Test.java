@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.foreign.MemorySegment;
 import java.util.HexFormat;
 import org.apache.parquet.format.CompressionCodec;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,6 +23,21 @@ class HadoopLz4Test {
             assertThat(codecs.decompress(CompressionCodec.LZ4, stored, page, 0, 4)
                             && new String(page, UTF_8).equals("abcd"))
                     .isEqualTo(sound);
+        }
+    }
+
+    @Test
+    void aBareBlockIsReadButIsNotFitForEngines() {
+        byte[] page = new byte[4];
+        try (Codecs codecs = new Codecs()) {
+            MemorySegment bare = MemorySegment.ofArray(HexFormat.of().parseHex("4061626364"));
+            assertThat(codecs.decompress(CompressionCodec.LZ4, bare, page, 0, 4))
+                    .isTrue();
+            assertThat(codecs.decompressStrictly(CompressionCodec.LZ4, bare, page, 0, 4))
+                    .isFalse();
+            MemorySegment framed = MemorySegment.ofArray(HexFormat.of().parseHex(BLOCK));
+            assertThat(codecs.decompressStrictly(CompressionCodec.LZ4, framed, page, 0, 4))
+                    .isTrue();
         }
     }
 }

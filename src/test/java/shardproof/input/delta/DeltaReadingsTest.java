@@ -22,11 +22,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.cli.Result;
 import shardproof.common.Code;
 import shardproof.common.KnownBug;
 import shardproof.input.Inputs;
 import shardproof.job.Job;
+import shardproof.job.QueryEngine;
 import shardproof.job.SideSettings;
+import shardproof.job.TableSettings;
 import shardproof.store.StoredFile;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -152,7 +155,7 @@ class DeltaReadingsTest {
                 "{'type': 'struct', 'fields': [{'name': 'a', 'type': 'long'}, {'name': 'b', 'type': 'long'}]}",
                 delta.write("SELECT 1 AS id, {a: 2} AS body"));
         assertThatThrownBy(this::rows).hasMessageContaining("'body.b'");
-        job = Inputs.withArchive(job, new SideSettings(null, Map.of(), List.of("body.b"), List.of()));
+        job = Inputs.withArchive(job, leavingOut("body.b"));
         assertThat(rows()).hasSize(1);
     }
 
@@ -181,24 +184,89 @@ class DeltaReadingsTest {
         assertOutlastsACheckpointWithoutBounds(true);
     }
 
-    @Test
-    @KnownBug("a generated partition is not held to its expression, by which Spark skips files")
-    void aGeneratedPartitionIsHeldToItsExpression() throws Exception {
-        job = Inputs.job(delta.folder, "id int", "body timestamp", "day date");
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            CAST(body AS DATE)                 | 2024-01-01 | America/Lima |
+            CAST(body AS DATE)                 | 2024-01-02 | UTC          |
+            CAST(body AS DATE)                 | 2024-01-01 | UTC          | outside its file
+            CAST(body AS DATE)                 | 2024-01-02 |              | timeZone
+            body::DATE                         | 2024-01-02 | UTC          | cannot be checked
+            DATE(from_utc_timestamp(body, id)) | 2024-01-01 |              |
+            """)
+    void aGeneratedPartitionIsHeldToItsExpression(String expression, String day, String zone, String fault)
+            throws Exception {
         String columns = COLUMNS.replace("string", "timestamp")
-                + ", {'name': 'day', 'type': 'date', 'metadata': {'delta.generationExpression': 'CAST(body AS DATE)'}}";
+                + ", {'name': 'day', 'type': 'date', 'metadata': {'delta.generationExpression': '" + expression + "'}}";
         ObjectNode add = delta.write("SELECT 1 AS id, TIMESTAMPTZ '2024-01-02 03:00:00Z' AS body");
-        delta.commit(protocol(), metadata(columns, "'day'", ""), with(add, "'partitionValues': {'day': '2024-01-01'}"));
-        assertThat(refusal()).isEqualTo(Code.READ_BACK);
+        delta.commit(
+                protocol(), metadata(columns, "'day'", ""), with(add, "'partitionValues': {'day': '" + day + "'}"));
+
+        for (String compared : List.of("body timestamp", "day date")) {
+            job = Inputs.withArchive(
+                    Inputs.job(delta.folder, "id int", compared),
+                    leavingOut(compared.startsWith("day") ? "body" : "day")
+                            .withTable(new TableSettings(TableSettings.Format.DELTA, null, null, zone)));
+            assertReadsBack(fault);
+            job = Inputs.inTable(job, TableSettings.Format.DELTA, List.of(QueryEngine.SPARK));
+            assertReadsBack(null);
+        }
     }
 
-    @Test
-    @KnownBug("the statistics of an uncompared column are not checked, so a filter on it can miss rows")
-    void theStatisticsOfAnUncomparedColumnAreHeldToItsRows() throws Exception {
-        job = Inputs.withArchive(
-                Inputs.job(delta.folder, "id int"), new SideSettings(null, Map.of(), List.of("body"), List.of()));
-        commit("'string'", withStatistics(delta.write("SELECT 1 AS id, 'b' AS body"), "{'maxValues': {'body': 'a'}}"));
-        assertThat(refusal()).isEqualTo(Code.READ_BACK);
+    @ParameterizedTest
+    @CsvSource({"b,", "a, bounds"})
+    void theStatisticsOfAnUncomparedColumnAreHeldToItsRows(String most, String fault) throws Exception {
+        job = Inputs.withArchive(Inputs.job(delta.folder, "id int"), leavingOut("body"));
+        commit(
+                "'string'",
+                withStatistics(delta.write("SELECT 1 AS id, 'b' AS body"), "{'maxValues': {'body': '" + most + "'}}"));
+        assertReadsBack(fault);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,", "2, bounds"})
+    void soAreThoseOfAnUncomparedField(int most, String fault) throws Exception {
+        job = Inputs.withArchive(Inputs.job(delta.folder, "id int", "body struct<a: int>"), leavingOut("body.b"));
+        commit(
+                "{'type': 'struct', 'fields': [{'name': 'a', 'type': 'long'}, {'name': 'b', 'type': 'long'}]}",
+                withStatistics(
+                        delta.write("SELECT 1 AS id, {a: 2, b: 3} AS body"),
+                        "{'maxValues': {'body': {'a': 2, 'b': " + most + "}}}"));
+        assertReadsBack(fault);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2024-01-31 23:00:00, '', 3",
+        "2024-03-01 01:00:00, '', 3",
+        "2024-01-30 23:00:00, '', 0",
+        "2024-01-31T23:00:00Z, '', 0",
+        "2024-01-31 23:00:00, 'timeZone: UTC', 0",
+        "2024-01-31 23:00:00, 'timeZone: America/Lima', 3",
+        "2024-01-31 23:00:00, 'notReadBy: spark', 0"
+    })
+    void aZonelessPartitionMustMissTheRangeInEveryZone(
+            String partition, String setting, int exitCode, @TempDir Path root) throws Exception {
+        delta.commit(
+                protocol(),
+                metadata(COLUMNS.replace("string", "timestamp"), "'body'", ""),
+                with(delta.write("SELECT 1 AS id"), "'partitionValues': {'body': '2024-02-09T00:00:00Z'}"),
+                with(delta.write("SELECT 2 AS id"), "'partitionValues': {'body': '" + partition + "'}"));
+        Inputs.writeParquet(root.resolve("source/part"), "SELECT 1 AS id, TIMESTAMP '2024-02-09' AS body", "");
+        Path file = Files.writeString(root.resolve("job.yaml"), """
+                name: february
+                columns: {id: int, body: timestamp}
+                key: [id]
+                range: {column: body, from: 2024-02-01, before: 2024-03-01}
+                shards: {count: 1, column: id, rule: modulo}
+                source: {path: source/}
+                archive: {path: '%s', format: delta, %s}
+                """.formatted(delta.folder, setting));
+
+        Result.run("verify", file, "--state", root.resolve("state")).expect(exitCode);
+    }
+
+    private static SideSettings leavingOut(String column) {
+        return new SideSettings(null, Map.of(), List.of(column), List.of());
     }
 
     private void assertOutlastsACheckpointWithoutBounds(boolean least) throws IOException {

@@ -202,6 +202,22 @@ class IcebergTrapsTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"b, true", "a, false"})
+    void theBoundsOfAnUncomparedColumnAreHeldToItsRows(String most, boolean sound) throws Exception {
+        Map<Integer, ByteBuffer> upper = Map.of(2, Conversions.toByteBuffer(Types.StringType.get(), most));
+        iceberg(2)
+                .append(iceberg.write("SELECT 1 AS id, 'b' AS body", IDS, 1)
+                        .withMetrics(new Metrics(1L, null, null, null, null, null, upper)));
+        job = Inputs.withArchive(
+                Inputs.job(folder, "id int"), new SideSettings(null, Map.of(), List.of("body"), List.of()));
+        if (sound) {
+            assertThat(rows()).containsExactly("1");
+        } else {
+            assertThat(refusal()).isEqualTo(READ_BACK);
+        }
+    }
+
+    @ParameterizedTest
     @CsvSource({"5000, 2499", "4999, 2500"})
     void countsAreHeldToAFileThatThreadsShare(long records, long nulls) throws Exception {
         String query = "SELECT i AS id, CASE WHEN i % 2 = 0 THEN 'b' END AS body FROM range(5000) t(i)";

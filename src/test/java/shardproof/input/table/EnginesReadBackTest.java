@@ -27,6 +27,7 @@ import shardproof.input.folder.FolderInput;
 import shardproof.job.Job;
 import shardproof.job.Layout;
 import shardproof.job.QueryEngine;
+import shardproof.job.SideSettings;
 import shardproof.job.TableSettings;
 
 /**
@@ -118,7 +119,9 @@ class EnginesReadBackTest {
                 name.startsWith("delta") ? TableSettings.Format.DELTA : TableSettings.Format.ICEBERG;
         Path source = folder.resolve("sources").resolve(name);
         try {
-            Job plain = Inputs.job(source.toString(), Tables.columns(Tables.load(source.resolve("rows.parquet"))));
+            Job plain = Inputs.withArchive(
+                    Inputs.job(source.toString(), Tables.columns(Tables.load(source.resolve("rows.parquet")))),
+                    SideSettings.NONE.withNotReadBy(List.of(QueryEngine.SPARK)));
             List<String> meant =
                     new Inputs(plain, Inputs.LOCAL).rows(new FolderInput(new Layout(plain), Inputs.LOCAL::listing));
             Job job = Inputs.inTable(

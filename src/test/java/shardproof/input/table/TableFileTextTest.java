@@ -32,7 +32,8 @@ class TableFileTextTest {
                     count(),
                     oneOf(null, "Oj+/AA==", "A".repeat(40_000)),
                     some(this::claim),
-                    some(() -> new TableFile.Flaw(name(), Misreading.EMPTY_PARTITION)));
+                    some(() -> new TableFile.Flaw(name(), Misreading.EMPTY_PARTITION)),
+                    oneOf(null, new Uncompared(some(this::field), some(this::claim))));
 
             Split split = text.toSplit(TableFolder.named("/t/a", 1), file);
 

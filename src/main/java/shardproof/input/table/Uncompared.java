@@ -1,0 +1,29 @@
+package shardproof.input.table;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import shardproof.format.TableField;
+import shardproof.row.ColumnType;
+
+/**
+ * What a table claims of the fields that the job does not compare, in one file. A filter on such a field skips the compared ones too.
+ *
+ * @param fields only those with a claim, under the table's own names, so that a new column changes no earlier file
+ */
+public record Uncompared(List<TableField> fields, List<FieldClaim> claims) {
+    /** Null if nothing is claimed. */
+    public static @Nullable Uncompared of(List<TableField> all, List<FieldClaim> claims) {
+        return claims.isEmpty() ? null : new Uncompared(claimed(all, List.of(), claims), claims);
+    }
+
+    private static List<TableField> claimed(List<TableField> fields, List<String> above, List<FieldClaim> claims) {
+        return fields.stream()
+                .map(field -> field.type() == ColumnType.STRUCT
+                        ? field.with(null, claimed(field.children(), FieldClaim.pathOf(above, field), claims))
+                        : field)
+                .filter(field -> field.type() == ColumnType.STRUCT
+                        ? !field.children().isEmpty()
+                        : claims.stream().map(FieldClaim::path).anyMatch(FieldClaim.pathOf(above, field)::equals))
+                .toList();
+    }
+}
