@@ -87,6 +87,11 @@ final class Router implements Store {
     }
 
     @Override
+public Optional<StoredFile> findUnlisted(String path) throws IOException {
+return storeOf(path).findUnlisted(path);
+}
+
+@Override
     public boolean lacks(String folder) throws IOException {
         return storeOf(folder).lacks(folder);
     }

@@ -18,7 +18,12 @@ public interface Store extends AutoCloseable {
     /** Begins one look at the store. It sees every change that was complete before this call. */
     Listing listing();
 
-    /** Whether the folder is known not to exist. S3 has no folders, and knows that only of a bucket. */
+    /** A file that a listing has left out, if a request for its name finds it. The kernel leaves out none. */
+default Optional<StoredFile> findUnlisted(String path) throws IOException {
+return Optional.empty();
+}
+
+/** Whether the folder is known not to exist. S3 has no folders, and knows that only of a bucket. */
     default boolean lacks(String folder) throws IOException {
         return false;
     }

@@ -136,7 +136,8 @@ public record TableFolder(Store store, Listing listing, String root, Set<Read> r
             for (int slash = path.indexOf('/', root.length()); slash >= 0; slash = path.indexOf('/', slash + 1)) {
                 requireRegular(find(path.substring(0, slash)));
             }
-            throw TableFaults.damaged(path, "the table names this file, but it is missing");
+            // Engines list nothing, so they read a file that only the listing lacks.
+file = store.findUnlisted(path).orElseThrow(() -> TableFaults.damaged(path, "the table names this file, but it is missing"));
         }
         requireRegular(file);
         if (size >= 0 && file.size() != size) {

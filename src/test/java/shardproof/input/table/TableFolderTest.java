@@ -1,5 +1,10 @@
 package shardproof.input.table;
 
+import shardproof.store.Store;
+import shardproof.store.S3Server;
+import java.lang.foreign.MemorySegment;
+import org.junit.jupiter.api.Tag;
+import shardproof.store.Stores;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -47,11 +52,24 @@ class TableFolderTest {
     }
 
     @Test
-    @KnownBug("a table is refused as damaged if the store's listing lacks one of its files")
-    void aFileThatOnlyTheListingLacksIsFound(@TempDir Path folder) throws IOException {
-        String path = Files.writeString(folder.resolve("a.parquet"), "rows").toString();
-        assertThat(new TableFolder(Inputs.LOCAL, listing(List.of()), folder + "/").find(path))
-                .isNotNull();
+    @Tag("slow")
+@Tag("tools")
+void aFileThatOnlyTheListingLacksIsFound() throws IOException {
+try (S3Server minio = S3Server.minio(); Store store = Stores.open(minio.environment())) {
+String path = minio.root() + "t/data/a.parquet";
+// MinIO lists nothing in a folder that has an object's name.
+for (String each : List.of(path, minio.root() + "t/data")) {
+store.write(each, MemorySegment.ofArray(new byte[] {7}), Store.Durability.SYNCED);
+}
+var table = new TableFolder(store, store.listing(), minio.root() + "t/");
+assertThat(table.find(path)).isNull();
+
+assertThat(table.read(table.require(path, 1))).containsExactly(7);
+
+assertThatThrownBy(() -> table.require(path, 2)).hasMessageContaining("the table says 2");
+store.delete(path);
+assertThatThrownBy(() -> table.require(path, 1)).hasMessageContaining("missing");
+}
     }
 
     @Test
