@@ -11,7 +11,7 @@ a precaution. This entry names that sound twin for each risk in [the manual](../
 | A release reads a restored copy. | A copy that has been promoted to primary answers alike. Which server the application writes to is recorded on neither. The guarded statements run where the rows are deleted, so they can tell. See [the database's release](database-release.md). |
 | An assumption about a store is false. | No S3 request shows a hidden file, a hidden lifetime, or a gateway that serves one file under two names. That is why the job must state these. See [what a store can hide](what-a-store-can-hide.md). |
 | An endpoint sometimes answers from an older copy. | Every answer may be the copy's, which is what the real store would say had it never changed. Asking again only improves the odds. See [pinned places](pinned-places.md). |
-| A file changes between the release and the deletion, or the archive loses rows later. | The change comes after the last request, so every answer was that of a sound case. The next audit finds a loss in the archive. |
+| A file changes before a deletion by name, or the archive loses rows later. | The change comes after the last request, so every answer was that of a sound case. The next audit finds a loss in the archive. |
 | An old bundle is audited. | It has the bytes that it had while it was the latest, and its audit by design asks no ledger. |
 | Old control nodes run on through a recovery that uses another work store. | They share nothing with the recovered cluster, so nothing that they can read has changed. See [the lease](epoch-lease.md). |
 | A ledger is rolled back with its witness or work store. | Everything that the lost commands wrote is gone, so it is the ledger on which they never ran. See [old disks](old-disks.md). |
@@ -24,6 +24,23 @@ other archives, so that one unreachable archive would refuse every unrelated tab
 
 Two tables in sibling folders, with the same key and ranges that do not overlap, look exactly like two months of one table, but for the words in their folders' names.
 That one is a choice too: an erasure could reach no other month, at the price of one `erase` for each. See [erasures](erasures.md#two-archives-below-one-top-folder).
+
+## The proposed cures
+
+A reviewer (a model) objected that each twin holds only for the requests that shardproof makes today, and proposed a cure for each. These are the ones about files and stores.
+
+| Case | Proposal | Outcome |
+|---|---|---|
+| A file changes before its deletion. | Guarded deletions | [Built](bugs/overwritten-file-deleted-by-name.md) for disks and S3. It failed on MinIO, which ignores the condition. |
+| The export differs from the database. | Require `source.database`, or a waiver. | Without the database's address there is no request to make, and a waiver shows nothing. Such a release permits only the deletion of the export's files, which loses no row that the archive lacks. |
+| `visible-expiry` is false. | Read SeaweedFS's lifetimes. | Tried on 4.18 with one file under a `ttl` of 7 days and one without. HeadObject, GetObjectAttributes, GetObjectTagging, GetObjectRetention and the bucket's lifecycle answered alike. Only the filer's own port showed it. That is another service, whose address no job gives, so this one could be told with a new setting. |
+| `separate-copy` is false. | Times, and a canary file | Times now refuse a gateway, [also in whole seconds](bugs/gateway-with-whole-seconds.md). A canary was not tried. It needs the right to write to a side, which the manual's policy withholds so that no bug of ours can harm the data. Its absence from the other side would prove nothing, since a gateway may cache or filter. |
+| `complete-listing` is false, or the store hides an archive file. | Require `source.rows`, or an inventory. | Only a request for its exact name shows such a file, and nothing in the store gives the name. A count does, and the refusal already asks for one first. Requiring it would make an operator who has none count the listed files. A table's log is such an inventory, and is used as one. |
+| An endpoint answers from an older copy. | A fresh marker that each listing must show | Each page is a request of its own, and only one page holds the marker. Replicas also copy object by object, so one can have the marker and still show a deleted file. No request names the copy that answers it. |
+| The archive loses rows later. | Require versioning or Object Lock. | No request sees the future. Neither setting outlasts the loss of the bucket, disks have neither, and Object Lock forbids erasures. |
+| An old bundle is audited. | An expiry, or a counter beside the archive | An expiry would end the audits of a bundle that is still the latest. A counter needs the right to write to the archive, and a rollback of the archive takes it along. An audit with the ledger does tell. |
+| A list of keys is older than a loss. | Stamp it, and check it before a repair. | `verify` is that check, and reads only what has changed. A loss after the last check is again in the future. |
+| A skipped file's bytes change under one version. | An option to read skipped files at a release | `audit` is that option. Unchanged files that were not skipped are not read again either. |
 
 ## Cases that lose no row
 

@@ -16,6 +16,7 @@ import shardproof.cli.output.GateReport;
 import shardproof.cli.output.Text;
 import shardproof.evidence.EvidenceFolder;
 import shardproof.evidence.ServiceEvidence;
+import shardproof.manifest.FileEntry;
 import shardproof.store.Stores;
 import tools.jackson.databind.JsonNode;
 
@@ -42,12 +43,14 @@ record ReleasedShards(
                 exitCode = Ints.max(exitCode, ExitCode.FAILED, listener.accept(GateReport.Shard.refused(outcome)));
                 continue;
             }
-            List<String> files = evidence.deletableFiles(outcome);
+            List<FileEntry> entries = evidence.deletableFiles(outcome);
+            List<String> files = entries.stream().map(FileEntry::path).toList();
             Certificate certificate = evidence.certificate(outcome.signed());
             ComparedTable table = evidence.receipt(outcome.signed()).database();
             if (folder != null) {
                 folder.save(shard, outcome.signed());
                 folder.saveSourceFiles(shard, files);
+                folder.saveGuards(shard, entries);
                 if (table != null && table.script() != null) {
                     folder.saveScript(shard, evidence.readChecked(table.script().sha256()));
                 }

@@ -13,6 +13,7 @@ import shardproof.certificate.BadEvidenceException;
 import shardproof.certificate.Certificate;
 import shardproof.certificate.Envelope;
 import shardproof.certificate.Receipt;
+import shardproof.manifest.FileEntry;
 import shardproof.manifest.Manifest;
 
 /** The manifests and certificates that a service keeps. */
@@ -48,11 +49,11 @@ public final class ServiceEvidence implements Manifest.Nodes {
     }
 
     /** The data files that a release lets go: not markers that were only passed over. */
-    public List<String> deletableFiles(Reply.Outcome release) throws IOException {
-        List<String> files = new ArrayList<>();
+    public List<FileEntry> deletableFiles(Reply.Outcome release) throws IOException {
+        List<FileEntry> files = new ArrayList<>();
         Manifest.forEachFile(Objects.requireNonNull(release.deletable(), "a release names its pages"), this, entry -> {
             if (entry.sha256() != null) {
-                files.add(entry.path());
+                files.add(entry);
             }
         });
         return files;

@@ -87,11 +87,11 @@ final class Router implements Store {
     }
 
     @Override
-public Optional<StoredFile> findUnlisted(String path) throws IOException {
-return storeOf(path).findUnlisted(path);
-}
+    public Optional<StoredFile> findUnlisted(String path) throws IOException {
+        return storeOf(path).findUnlisted(path);
+    }
 
-@Override
+    @Override
     public boolean lacks(String folder) throws IOException {
         return storeOf(folder).lacks(folder);
     }

@@ -19,11 +19,11 @@ public interface Store extends AutoCloseable {
     Listing listing();
 
     /** A file that a listing has left out, if a request for its name finds it. The kernel leaves out none. */
-default Optional<StoredFile> findUnlisted(String path) throws IOException {
-return Optional.empty();
-}
+    default Optional<StoredFile> findUnlisted(String path) throws IOException {
+        return Optional.empty();
+    }
 
-/** Whether the folder is known not to exist. S3 has no folders, and knows that only of a bucket. */
+    /** Whether the folder is known not to exist. S3 has no folders, and knows that only of a bucket. */
     default boolean lacks(String folder) throws IOException {
         return false;
     }

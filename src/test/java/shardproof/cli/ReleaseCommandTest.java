@@ -171,7 +171,11 @@ class ReleaseCommandTest {
         site.onJob("verify", "--shards", "0-1", "--release", "--out", wave).expect(1);
         try (var saved = Files.list(wave)) {
             assertThat(saved.map(file -> file.getFileName().toString()))
-                    .containsExactlyInAnyOrder("shard-0.certificate.json", "shard-0.receipt.json", "shard-0.files0");
+                    .containsExactlyInAnyOrder(
+                            "shard-0.certificate.json",
+                            "shard-0.receipt.json",
+                            "shard-0.files0",
+                            "shard-0.files.jsonl");
         }
         assertThat(Files.readString(wave.resolve("shard-0.files0")).split("\0"))
                 .containsExactlyInAnyOrderElementsOf(names(0));

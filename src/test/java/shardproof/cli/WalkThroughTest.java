@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import shardproof.common.Json;
 import shardproof.common.Parallel;
 import shardproof.common.Ports;
 import shardproof.store.PathRange;
@@ -122,12 +123,14 @@ class WalkThroughTest {
         });
         Files.writeString(
                 root.resolve("list"),
-                listed.stream().map(name -> folder + name + "\0").collect(joining()) + folder + "cut");
-        Files.writeString(root.resolve("wrong"), "s3://no-such-bucket/file\0");
+                listed.stream().map(name -> guard(folder + name)).collect(joining()));
+        Files.writeString(root.resolve("cut"), "{\"path\": \"" + folder + "cut");
+        Files.writeString(root.resolve("wrong"), guard("s3://no-such-bucket/file"));
         String recipe = Manual.blocks(PAGE).stream()
                 .filter(block -> block.startsWith("delete_objects()"))
                 .collect(joining());
 
+        Manual.bash(recipe + "delete_objects cut", root, environment);
         Manual.bash(recipe + "delete_objects list; delete_objects /dev/null", root, environment)
                 .expect(0);
         assertThat(files("source/")).isEqualTo(kept);
@@ -151,6 +154,10 @@ class WalkThroughTest {
                 shardproof audit --bundle bundle.zip
                 """, root, environment).expect(0).out();
         assertThat(out).containsSubsequence("remove_bucket", "2 VERIFIED", "2 VERIFIED");
+    }
+
+    private static String guard(String path) {
+        return Json.MAPPER.writeValueAsString(Map.of("path", path, "etag", "93b885adfe0da089cdf634904fd59f71")) + "\n";
     }
 
     private List<String> files(String folder) throws IOException {

@@ -137,7 +137,8 @@ public record TableFolder(Store store, Listing listing, String root, Set<Read> r
                 requireRegular(find(path.substring(0, slash)));
             }
             // Engines list nothing, so they read a file that only the listing lacks.
-file = store.findUnlisted(path).orElseThrow(() -> TableFaults.damaged(path, "the table names this file, but it is missing"));
+            file = store.findUnlisted(path)
+                    .orElseThrow(() -> TableFaults.damaged(path, "the table names this file, but it is missing"));
         }
         requireRegular(file);
         if (size >= 0 && file.size() != size) {

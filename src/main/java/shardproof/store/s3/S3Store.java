@@ -1,13 +1,13 @@
 package shardproof.store.s3;
 
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeParseException;
-import java.time.Instant;
 import com.google.common.base.CharMatcher;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -46,17 +46,20 @@ public final class S3Store implements Store {
     }
 
     @Override
-public Optional<StoredFile> findUnlisted(String path) throws IOException {
-try {
-var found = client.call(S3Request.of("HEAD", objectAt(path), Map.of()));
-Instant time = Instant.from(DateTimeFormatter.RFC_1123_DATE_TIME.parse(found.header("last-modified").orElse("")));
-return found.header("etag").map(eTag -> new StoredFile(path, ContentRange.lengthOf(found), S3Version.of(eTag, time.toString()), true));
-} catch (NoSuchFileException | S3Error.Rejected | DateTimeParseException e) {
-return Optional.empty();
-}
-}
+    public Optional<StoredFile> findUnlisted(String path) throws IOException {
+        try {
+            var found = client.call(S3Request.of("HEAD", objectAt(path), Map.of()));
+            Instant time = Instant.from(DateTimeFormatter.RFC_1123_DATE_TIME.parse(
+                    found.header("last-modified").orElse("")));
+            return found.header("etag")
+                    .map(eTag -> new StoredFile(
+                            path, ContentRange.lengthOf(found), S3Version.of(eTag, time.toString()), true));
+        } catch (NoSuchFileException | S3Error.Rejected | DateTimeParseException e) {
+            return Optional.empty();
+        }
+    }
 
-@Override
+    @Override
     public boolean lacks(String folder) throws IOException {
         try {
             client.call(S3Request.listing(S3Path.parse(folder), 1, Map.of(), Map.of()));

@@ -22,7 +22,7 @@ public final class S3Version {
     }
 
     /** Without its quotes. */
-    static String eTagOf(String version) {
+    public static String eTagOf(String version) {
         return URLDecoder.decode(version.substring(0, Math.max(0, version.indexOf('@'))), UTF_8);
     }
 

@@ -1,16 +1,10 @@
 package shardproof.input.table;
 
-import shardproof.store.Store;
-import shardproof.store.S3Server;
-import java.lang.foreign.MemorySegment;
-import org.junit.jupiter.api.Tag;
-import shardproof.store.Stores;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -18,16 +12,18 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import shardproof.common.KnownBug;
 import shardproof.input.InputException;
 import shardproof.input.Inputs;
 import shardproof.store.Listing;
 import shardproof.store.PathRange;
+import shardproof.store.S3Server;
+import shardproof.store.Store;
 import shardproof.store.StoredFile;
+import shardproof.store.Stores;
 
 class TableFolderTest {
     private final AtomicInteger visits = new AtomicInteger();
@@ -53,23 +49,24 @@ class TableFolderTest {
 
     @Test
     @Tag("slow")
-@Tag("tools")
-void aFileThatOnlyTheListingLacksIsFound() throws IOException {
-try (S3Server minio = S3Server.minio(); Store store = Stores.open(minio.environment())) {
-String path = minio.root() + "t/data/a.parquet";
-// MinIO lists nothing in a folder that has an object's name.
-for (String each : List.of(path, minio.root() + "t/data")) {
-store.write(each, MemorySegment.ofArray(new byte[] {7}), Store.Durability.SYNCED);
-}
-var table = new TableFolder(store, store.listing(), minio.root() + "t/");
-assertThat(table.find(path)).isNull();
+    @Tag("tools")
+    void aFileThatOnlyTheListingLacksIsFound() throws IOException {
+        try (S3Server minio = S3Server.minio();
+                Store store = Stores.open(minio.environment())) {
+            String path = minio.root() + "t/data/a.parquet";
+            // MinIO lists nothing in a folder that has an object's name.
+            for (String each : List.of(path, minio.root() + "t/data")) {
+                store.write(each, MemorySegment.ofArray(new byte[] {7}), Store.Durability.SYNCED);
+            }
+            var table = new TableFolder(store, store.listing(), minio.root() + "t/");
+            assertThat(table.find(path)).isNull();
 
-assertThat(table.read(table.require(path, 1))).containsExactly(7);
+            assertThat(table.read(table.require(path, 1))).containsExactly(7);
 
-assertThatThrownBy(() -> table.require(path, 2)).hasMessageContaining("the table says 2");
-store.delete(path);
-assertThatThrownBy(() -> table.require(path, 1)).hasMessageContaining("missing");
-}
+            assertThatThrownBy(() -> table.require(path, 2)).hasMessageContaining("the table says 2");
+            store.delete(path);
+            assertThatThrownBy(() -> table.require(path, 1)).hasMessageContaining("missing");
+        }
     }
 
     @Test

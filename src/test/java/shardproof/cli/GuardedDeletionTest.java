@@ -1,0 +1,78 @@
+package shardproof.cli;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import shardproof.store.S3Server;
+
+/** The manual's recipes keep a source file that was overwritten after its release. */
+@Tag("slow")
+@Tag("tools")
+class GuardedDeletionTest {
+    private static final String GENERATE =
+            "shardproof generate --out \"it's data\" --rows 100 --workspaces 4 --shards 2 --damage none > /dev/null; cd \"it's data\"\n";
+
+    private static final String RELEASE = """
+            shardproof verify job.yaml --shards 0-1 --release --out ../evidence --state ../state > /dev/null
+            changed=$(jq -rs 'last.path' ../evidence/shard-1.files.jsonl)
+            """;
+
+    @TempDir
+    Path root;
+
+    @Test
+    void onADisk() throws Exception {
+        assertOnlyTheChangedFileStays(recipe("deleting.md") + GENERATE + RELEASE + """
+                echo later > "$changed"
+                delete_files ../evidence/shard-0.files.jsonl
+                delete_files ../evidence/shard-1.files.jsonl || echo stopped
+                cat "$changed"
+                find source -name '*.parquet*' | wc -l
+                """, Map.of());
+    }
+
+    @Test
+    void inABucket() throws Exception {
+        try (S3Server server = S3Server.seaweedFs()) {
+            Map<String, String> environment = new HashMap<>(server.environment());
+            environment.putAll(Map.of(
+                    "AWS_CONFIG_FILE",
+                    root + "/absent",
+                    "AWS_SHARED_CREDENTIALS_FILE",
+                    root + "/absent",
+                    "AWS_EC2_METADATA_DISABLED",
+                    "true",
+                    "TOP",
+                    server.root() + "source/"));
+
+            assertOnlyTheChangedFileStays(recipe("walk-through.md") + GENERATE + """
+                    aws s3 sync --quiet source "$TOP"
+                    sed -i "s#path: source/#rows: counts.csv\\n  path: $TOP#" job.yaml
+                    """ + RELEASE + """
+                    echo later | aws s3 cp - "$changed"
+                    delete_objects ../evidence/shard-0.files.jsonl
+                    delete_objects ../evidence/shard-1.files.jsonl || echo stopped
+                    aws s3 cp "$changed" -
+                    aws s3 ls --recursive "$TOP" | grep -c parquet
+                    """, environment);
+        }
+    }
+
+    private void assertOnlyTheChangedFileStays(String script, Map<String, String> environment) throws Exception {
+        assertThat(Manual.bash(script, root, environment).expect(0).out().lines())
+                .containsExactly("stopped", "later", "1");
+    }
+
+    private static String recipe(String page) throws IOException {
+        return Manual.blocks(page).stream()
+                .filter(block -> block.matches("(?s)delete_(files|objects)\\(\\).*"))
+                .collect(joining());
+    }
+}
