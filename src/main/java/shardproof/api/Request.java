@@ -433,10 +433,15 @@ public sealed interface Request<R> {
      *
      * @param secret the export's bytes
      * @param temporary keep the job only for a detached audit, which then knows just what the export does
+     * @param keyStolen declare for good that others know the job's hash key, so that it verifies no further rows
      */
     @SuppressWarnings("ArrayRecordComponent")
     @Route("/v1/import")
-    record Import(byte[] secret, boolean temporary) implements Request<Reply.Imported> {
+    record Import(byte[] secret, boolean temporary, boolean keyStolen) implements Request<Reply.Imported> {
+        public Import(byte[] secret, boolean temporary) {
+            this(secret, temporary, false);
+        }
+
         public Import(byte[] secret) {
             this(secret, false);
         }

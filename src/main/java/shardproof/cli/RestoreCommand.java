@@ -3,6 +3,7 @@ package shardproof.cli;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import shardproof.api.Reply;
 import shardproof.cli.client.Connection;
 import shardproof.common.BadInputException;
@@ -22,6 +23,12 @@ final class RestoreCommand extends Subcommand {
     @Mixin
     private final ConnectionOptions where = new ConnectionOptions();
 
+    @Option(
+            names = "--key-stolen",
+            description =
+                    "Declare for good that others know the job's hash key. The job then verifies no further rows.")
+    private boolean keyStolen;
+
     @Override
     public Integer call() throws IOException {
         if (bundleOptions.file == null) {
@@ -30,7 +37,7 @@ final class RestoreCommand extends Subcommand {
         try (Bundle bundle = Bundle.open(bundleOptions.file)) {
             JobExport export = bundleOptions.read(bundle);
             try (Connection service = where.openOrCreate(export.job())) {
-                Bundle.Restored restored = bundle.restore(export, service);
+                Bundle.Restored restored = bundle.restore(export, service, keyStolen);
                 Reply.Imported imported = restored.imported();
                 say("Restored " + imported.job().name() + ", with the shards " + ShardSet.format(imported.shards())
                         + ".");

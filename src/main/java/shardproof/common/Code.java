@@ -53,6 +53,7 @@ public enum Code {
     RELEASED_FILE_IN_ARCHIVE("released-file-in-archive"),
     UNACCOUNTED("unaccounted"),
     RETIRED("retired"),
+    KEY_STOLEN("key-stolen"),
 
     // The check before a deletion
     NO_SUCH_SHARD("no-such-shard"),

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Caller;
 import shardproof.api.Reply;
@@ -49,7 +50,7 @@ record Imports(Intake intake) {
                                     .thenCompose(
                                             admitted -> before == null ? Futures.done() : recallShelvedActs(before))
                                     .thenCompose(recalled -> intake.offLoop(() -> owedBy(export, request.temporary())))
-                                    .thenCompose(owed -> commit(caller, export, owed, request.temporary(), name)))
+                                    .thenCompose(owed -> commit(caller, export, owed, request, name)))
                     .thenCompose(outcome -> intake.removals()
                             .sweep(job.name(), before != null && !before.runs().isEmpty())
                             .thenRun(() -> requireNoFork(outcome.shards())))
@@ -59,15 +60,26 @@ record Imports(Intake intake) {
 
     /** The export's own id is not used: an id names a folder of the work store that will be emptied. */
     private CompletableFuture<Outcome> commit(
-            Caller caller, JobExport export, Custody owed, boolean temporary, @Nullable String name) {
+            Caller caller, JobExport export, Custody owed, Request.Import request, @Nullable String name) {
         caller.requireWaiting();
+        // An older bundle does not know of the theft.
+        boolean stolen = Stream.concat(
+                        Stream.of(export.context()),
+                        intake.ledger().states().stream().map(JobState::context))
+                .anyMatch(known -> known.keyStolen()
+                        && known.hashKey().equals(export.context().hashKey()));
         var context = new JobContext(
-                intake.environment().randomId(),
-                export.job(),
-                export.context().hashKey(),
-                export.context().slots());
+                        intake.environment().randomId(),
+                        export.job(),
+                        export.context().hashKey(),
+                        export.context().slots())
+                .stolenIf(stolen || request.keyStolen());
         var command = new Command.Restore(
-                context, export.releases(), temporary, intake.environment().stamp(caller.name()), owed);
+                context,
+                export.releases(),
+                request.temporary(),
+                intake.environment().stamp(caller.name()),
+                owed);
         return new Appender(intake.environment(), intake.log())
                 .append(Entry.of(command).answering(name));
     }

@@ -152,15 +152,21 @@ public final class Bundle implements AutoCloseable {
      * damaged part of a manifest is left out, since the releases matter more.
      */
     public Restored restore(JobExport export, Api api) throws IOException {
-        return new Restored(hand(export, api, false), folder().damagedFiles().size());
+        return restore(export, api, false);
+    }
+
+    /** See {@link Request.Import} for {@code keyStolen}. */
+    public Restored restore(JobExport export, Api api, boolean keyStolen) throws IOException {
+        return new Restored(
+                hand(export, api, false, keyStolen), folder().damagedFiles().size());
     }
 
     /** The same for a service that only audits the bundle, and so has no history of its own to be in doubt about. */
     public void lend(JobExport export, Api api) throws IOException {
-        hand(export, api, true);
+        hand(export, api, true, false);
     }
 
-    private Reply.Imported hand(JobExport export, Api api, boolean temporary) throws IOException {
+    private Reply.Imported hand(JobExport export, Api api, boolean temporary, boolean keyStolen) throws IOException {
         if (export.map() != null) {
             api.call(new Request.ImportNode(export.map()));
         }
@@ -168,7 +174,7 @@ public final class Bundle implements AutoCloseable {
         var _ = ActVolume.read(export.owed().actVolumes(), name -> upload(name, api));
         Reply.Imported imported;
         try {
-            imported = api.call(new Request.Import(Json.bytes(export.withoutMap()), temporary));
+            imported = api.call(new Request.Import(Json.bytes(export.withoutMap()), temporary, keyStolen));
         } catch (BadInputException conflict) {
             // A restore that conflicts still adds the obligations, whose gates and audits need their evidence.
             uploadEvidence(export, api);

@@ -46,7 +46,8 @@ final class JobDefinition {
 
     /** Takes the job, with the slots and meanings of {@code hashing}, and works out its revision. */
     void define(Job job, Terms hashing) {
-        context = new JobContext(context.id(), job, context.hashKey(), hashing.slots(), hashing.formerMeanings());
+        context = new JobContext(
+                context.id(), job, context.hashKey(), hashing.slots(), hashing.formerMeanings(), context.keyStolen());
         revision = readings == 0
                 ? Json.sha256(context.id(), job, archiveReads)
                 : Json.sha256(context.id(), job, archiveReads, readings);

@@ -265,6 +265,7 @@ final class JobLedger {
 
     void restore(Restoration restoration, Command.Stamp stamp, int version) {
         Job job = restoration.job();
+        definition.context = definition.context.stolenIf(restoration.keyStolen());
         distrust(Restoration.CAUSE, stamp);
         replaying(OldPermissions::forgetAccounted);
         relocate(job);

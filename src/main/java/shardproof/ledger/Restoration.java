@@ -25,11 +25,16 @@ import shardproof.task.JobContext;
  * What a {@link Command.Restore} makes of a job. It is worked out, or refused, before anything changes.
  *
  * @param releases all those of each shard that the bundle has, oldest first
+ * @param keyStolen whether a job that stays is to learn that its hash key was stolen
  */
-record Restoration(Job job, SortedMap<Integer, List<Release>> releases) {
+record Restoration(Job job, SortedMap<Integer, List<Release>> releases, boolean keyStolen) {
     static final String CAUSE = "the job was restored from a bundle";
 
     private static final Pattern JOB_ID = Pattern.compile("[0-9a-f]{32}");
+
+    Restoration(Job job, SortedMap<Integer, List<Release>> releases) {
+        this(job, releases, false);
+    }
 
     /** For a job that has no release here. */
     static Restoration anew(Command.Restore command, int version) {
@@ -57,7 +62,7 @@ record Restoration(Job job, SortedMap<Integer, List<Release>> releases) {
                 command.releases().keySet().stream().allMatch(job.shards()::contains)
                         ? EditRule.restoreRefusal(job, kept.lastReleases().values(), given)
                         : "the job " + name + " has fewer shards here than in the bundle");
-        return new Restoration(job, releases);
+        return new Restoration(job, releases, context.keyStolen());
     }
 
     /** With the bundle's job, which knows where the archive has moved, unless a release here rules that job out. */
@@ -65,7 +70,7 @@ record Restoration(Job job, SortedMap<Integer, List<Release>> releases) {
         Job given = command.context().job();
         boolean fits = given.shards().containsAll(kept.lastReleases().keySet())
                 && EditRule.restoreRefusal(given, kept.lastReleases().values(), List.of()) == null;
-        return fits ? new Restoration(given, releases) : this;
+        return fits ? new Restoration(given, releases, keyStolen) : this;
     }
 
     /** The bundle's releases that the kept job lacks. */

@@ -1,6 +1,7 @@
 package shardproof.task;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Base64;
 import java.util.List;
@@ -18,8 +19,15 @@ import shardproof.scan.RowScanner;
  * @param hashKey secret, in Base64
  * @param slots the columns that own a place in the row hash's key, in its order; fixed once a shard is released
  * @param formerMeanings whether a release of this job may rest on values as 0.3.0 read them
+ * @param keyStolen whether an operator has declared that others know the hash key, and so could craft rows with equal digests
  */
-public record JobContext(String id, Job job, String hashKey, List<String> slots, boolean formerMeanings) {
+public record JobContext(
+        String id,
+        Job job,
+        String hashKey,
+        List<String> slots,
+        boolean formerMeanings,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keyStolen) {
     /** Differs between any two builds that could give a kept task different results. */
     public static final String RESULTS = Json.sha256("tasks 6", ReaderVersion.CURRENT, RowScanner.ALGORITHMS);
 
@@ -32,7 +40,7 @@ public record JobContext(String id, Job job, String hashKey, List<String> slots,
     }
 
     public JobContext(String id, Job job, String hashKey, List<String> slots) {
-        this(id, job, hashKey, slots, false);
+        this(id, job, hashKey, slots, false, false);
     }
 
     /** Ledger formats 1 and 2 have no slots. */
@@ -42,10 +50,16 @@ public record JobContext(String id, Job job, String hashKey, List<String> slots,
             @JsonProperty("job") Job job,
             @JsonProperty("hashKey") String hashKey,
             @JsonProperty("slots") @Nullable List<String> slots,
-            @JsonProperty("formerMeanings") boolean formerMeanings) {
+            @JsonProperty("formerMeanings") boolean formerMeanings,
+            @JsonProperty("keyStolen") boolean keyStolen) {
         return slots == null
                 ? new JobContext(id, job, hashKey)
-                : new JobContext(id, job, hashKey, slots, formerMeanings);
+                : new JobContext(id, job, hashKey, slots, formerMeanings, keyStolen);
+    }
+
+    /** A key that was once stolen stays so. */
+    public JobContext stolenIf(boolean stolen) {
+        return new JobContext(id, job, hashKey, slots, formerMeanings, keyStolen || stolen);
     }
 
     public byte[] hashKeyBytes() {

@@ -11,7 +11,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.certificate.ActRecord;
 import shardproof.common.BadInputException;
-import shardproof.common.KnownBug;
 import shardproof.reconcile.Verdict;
 
 /** A ledger and a bundle know different parts of a job's acts. */
@@ -90,22 +89,6 @@ class RestoredActsTest extends OnRestores {
 
         site.write("job.yaml", twin);
         assertThat(findings()).contains("0 VERIFIED");
-    }
-
-    @Test
-    @KnownBug("a restore keeps the job's hash key, which whoever stole a control node's disk knows")
-    void aNewLedgerVerifiesUnreleasedShardsUnderAKeyThatTheOldOneNeverHad() throws Exception {
-        site.verify();
-        site.deletable(0);
-        String stolen = ledger().state("notes").context().hashKey();
-        Path latest = bundle();
-        loseTheState();
-        restore(latest);
-        site.verify();
-        site.certificate(1);
-
-        assertThat(ledger().state("notes").custody().open(1).getFirst().hashKey())
-                .isNotEqualTo(stolen);
     }
 
     @Test
