@@ -11,8 +11,11 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLSyntaxErrorException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
@@ -191,6 +194,52 @@ class GuardedDropTest {
     }
 
     @Test
+    void onlyTheOnePrimaryOfAGroupIsReleasedAndDropped() throws Exception {
+        try (var own = DatabaseServer.ownMysql(
+                Product.MYSQL,
+                "--log-bin=writes",
+                "--gtid-mode=ON",
+                "--sql-mode=",
+                "--transaction-isolation=READ-COMMITTED",
+                "--enforce-gtid-consistency=ON",
+                "--report-host=127.0.0.1",
+                "--plugin-load-add=group_replication.so",
+                "--group-replication-start-on-boot=OFF")) {
+            create(own, CREATE);
+            String guard = guard();
+            sql("", """
+                    SET GLOBAL group_replication_group_name = '%s', GLOBAL group_replication_communication_stack = MYSQL,
+                      GLOBAL group_replication_local_address = '127.0.0.1:%d', GLOBAL group_replication_bootstrap_group = 1,
+                      GLOBAL sql_select_limit = DEFAULT
+                    """.formatted(new UUID(1, 1), own.port));
+            assertThat(release().expect(1).err()).as("it is offline").contains("replication group");
+
+            sql("", "START GROUP_REPLICATION USER = 'admin', PASSWORD = ''");
+            await("NOT @@read_only");
+            assertThat(guard()).isEqualTo(guard);
+            sql("", "STOP GROUP_REPLICATION; SET GLOBAL read_only = 0");
+            assertKeepsTheTable(schema, guard);
+
+            sql("", "START GROUP_REPLICATION USER = 'admin', PASSWORD = ''");
+            await("NOT @@read_only");
+            assertDrops(guard);
+        }
+    }
+
+    @Test
+    void aPrimaryThatWasDemotedKeepsTheTable() throws Exception {
+        try (var own = DatabaseServer.ownMysql(Product.MARIADB)) {
+            create(own, CREATE);
+            String guard = guard();
+            sql("", "SET GLOBAL read_only = 1");
+            assertKeepsTheTable(schema, guard);
+
+            sql("", "SET GLOBAL read_only = 0");
+            assertDrops(guard);
+        }
+    }
+
+    @Test
     void aReleaseAfterARestartNamesTheRestartedServer() throws Exception {
         try (var own = DatabaseServer.ownMysql(Product.MARIADB)) {
             create(own, CREATE);
@@ -247,14 +296,15 @@ class GuardedDropTest {
         Path evidence = root.resolve("evidence");
         run("verify").expect(0);
         run("certificate", "--out=" + evidence).expect(0);
-        var table = run("release", evidence.toString(), "--out=" + evidence, "--json", "--job")
-                .expect(0)
-                .json()
-                .at("/shards/0/database");
+        var table = release().expect(0).json().at("/shards/0/database");
         assertThat(table.path("wholeTable").asBoolean()).isTrue();
         return Manual.blocks("databases.md", "sql")
                 .getLast()
                 .replace("IDENTIFIER", table.at("/server/identifier").asString());
+    }
+
+    private Result release() {
+        return run("release", root.resolve("evidence"), "--out", root.resolve("evidence"), "--json", "--job");
     }
 
     private Result run(Object... beforeJobFile) {
@@ -275,10 +325,14 @@ class GuardedDropTest {
     }
 
     private void await(String condition) throws Exception {
-        sql(
-                "",
-                "BEGIN NOT ATOMIC DECLARE turn int DEFAULT 0; WHILE turn < 300 AND NOT (" + condition
-                        + ") DO SET turn = turn + 1 + SLEEP(0.2); END WHILE; END");
+        Instant deadline = Instant.now().plus(Duration.ofMinutes(2));
+        try (Connection admin = server.admin("");
+                Statement sql = admin.createStatement()) {
+            while (!sql.executeQuery("SELECT 1 FROM DUAL WHERE " + condition).next()) {
+                assertThat(Instant.now()).as(condition).isBefore(deadline);
+                Thread.sleep(50);
+            }
+        }
     }
 
     private void sql(String in, String statements) throws Exception {

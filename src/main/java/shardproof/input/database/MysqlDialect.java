@@ -167,9 +167,11 @@ final class MysqlDialect extends Dialect {
 
     @Override
     ServerPosition position(Sql sql) throws SQLException {
+        // From MariaDB 12 on, read_only is a word, which as a number would be 0.
         String log = version(sql).isMariaDBServer() ? "@@gtid_current_pos" : "@@gtid_executed";
-        List<String> row = sql.rows("SELECT @@version, IF(@@read_only OR @@innodb_read_only, 'true', 'false'), "
-                        + IDENTIFIER + ", " + log + " FROM DUAL" + sql.where("TRUE"))
+        List<String> row = sql.rows(
+                        "SELECT @@version, IF(CONCAT(@@read_only) NOT IN ('0', 'OFF') OR @@innodb_read_only, 'true', 'false'), "
+                                + IDENTIFIER + ", " + log + " FROM DUAL" + sql.where("TRUE"))
                 .getFirst();
         return new ServerPosition(row.get(0), row.get(2), Boolean.parseBoolean(row.get(1)), row.get(3));
     }

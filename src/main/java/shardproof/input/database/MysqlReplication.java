@@ -12,6 +12,8 @@ import shardproof.format.FileFault;
 /** Whether a MySQL or MariaDB server can lack writes that another has confirmed. A replica need not be read-only. */
 final class MysqlReplication {
     private static final int PRIVILEGE_DENIED = 1227;
+    private static final int TABLE_DENIED = 1142;
+    private static final String MEMBERS = "performance_schema.replication_group_members";
 
     /** By a variable that the members of such a cluster have, the setting under which a read waits for all earlier writes. */
     private static final Map<String, String> CAUSAL_READS = Map.of(
@@ -35,7 +37,7 @@ final class MysqlReplication {
         try (Statement statement = sql.connection().createStatement();
                 ResultSet channel = statement.executeQuery("SHOW " + channels + " STATUS")) {
             if (!channel.next()) {
-                return null;
+                return whyGroupMayLead(sql);
             }
             String source = renamed ? "Source_" : "Master_";
             return ("the server replicates from %s, so it may lack some writes. Name the server that takes the table's writes,"
@@ -66,6 +68,28 @@ final class MysqlReplication {
                                 .getFirst()
                                 .getLast()
                 : "";
+    }
+
+    /** SHOW hides a group's channels, and a member that has not rejoined after a restart is not even read-only. */
+    private static @Nullable String whyGroupMayLead(Sql sql) throws SQLException {
+        if (sql.rows("SHOW VARIABLES WHERE Variable_name = 'group_replication_group_name' AND Value <> ''")
+                .isEmpty()) {
+            return null;
+        }
+        try {
+            List<String> primaries = sql.values("SELECT member_id = @@server_uuid AND member_state = 'ONLINE' FROM "
+                    + MEMBERS + " WHERE member_role = 'PRIMARY'");
+            return primaries.equals(List.of("1"))
+                    ? null
+                    : "the server belongs to a replication group, and is not its only primary, so other members may take writes that it lacks."
+                            + " Name the primary of the group, in single-primary mode.";
+        } catch (SQLException e) {
+            if (e.getErrorCode() != TABLE_DENIED) {
+                throw e;
+            }
+            return "the user may not ask whether the server leads its replication group. Run GRANT SELECT ON " + MEMBERS
+                    + " TO " + account(sql);
+        }
     }
 
     private static boolean hasNewNames(ServerVersion version) {
