@@ -1,4 +1,4 @@
-# An archive under once released names stops other tables' gates (open)
+# An archive under once released names stops other tables' gates
 
 **Found by** the tester of the gate's new rule (a model).
 
@@ -6,8 +6,8 @@
 
 **Cause.** A proof leaves out covered files by their paths alone.
 
-**Fix.** None yet. It came with [the gate's new rule](../no-guess-at-the-gate.md), which stays because the old one lost columns. `--waive` is the way out. Comparing versions too needs care, since a saved list deletes by path.
+**Fix.** The refusal stays, since it is right: a saved list deletes by path, and the archive's own gate refuses such a file for the same reason. My first guess, to compare versions too, would have let a last copy go while that list could still be run. The message was at fault, because it advised only the `verify` that had just passed. It now says that released names do not count.
 
-**Cost.** A waiver for each verdict of every other table.
+**Cost.** The operator renames those files, or the folder, once.
 
-**Test.** `DisguisedArchiveTest.norDoesAnArchiveThatHasMovedBackToAReleasedPath` is expected to fail.
+**Test.** `DisguisedArchiveTest.anArchiveThatHasMovedBackToAReleasedPathCountsOnceItsFilesHaveOtherNames` replaces the expected failure, and runs that way out.

@@ -1,4 +1,4 @@
-# Checked rows that were compacted with late ones stop other tables' gates (open)
+# Checked rows that were compacted with late ones stop other tables' gates
 
 **Found by** the tester of the gate's new rule (a model).
 
@@ -6,8 +6,8 @@
 
 **Cause.** The audit picks such rows by their key index. A proof for another job's gate has no pick by keys.
 
-**Fix.** None yet. It came with [the gate's new rule](../no-guess-at-the-gate.md), which stays because the old one lost columns. `--waive` is the way out. A cure has to let that proof read the owning job's key index.
+**Fix.** A pick by keys names the job whose scratch has them, and both proofs take their picks from one place. The bug came with [the gate's new rule](../no-guess-at-the-gate.md).
 
-**Cost.** A waiver for each verdict of every other table.
+**Cost.** One more read of that archive for each key index, but only if it has more rows than are owed and the cheaper picks have failed.
 
-**Test.** `DisguisedArchiveTest.checkedRowsThatWereCompactedWithLateOnesStopNoOtherTable` is expected to fail.
+**Test.** `DisguisedArchiveTest.checkedRowsThatWereCompactedWithLateOnesStopNoOtherTable`, which also hides a loss behind late rows.

@@ -28,6 +28,7 @@ public sealed interface ProofTask<R extends Result> extends Task<R>
      * @param layout says where the archive lies, and how its files are read
      * @param places the names of its store, if they are known. A worker that finds it elsewhere sees a namesake, and no file.
      * @param lastProof a node whose unchanged files are left unread if it shows that they hold no row of the shards
+     * @param lastRead a node to whose checksums the unchanged files are held
      */
     @JsonTypeName("sum-listed")
     record SumListed(
@@ -37,6 +38,7 @@ public sealed interface ProofTask<R extends Result> extends Task<R>
             List<Integer> shards,
             Without without,
             @Nullable String lastProof,
+            @Nullable String lastRead,
             int part,
             int parts)
             implements ProofTask<ProofSums> {}
@@ -66,8 +68,16 @@ public sealed interface ProofTask<R extends Result> extends Task<R>
         }
     }
 
-    /** The rows that have these keys, or with {@code others} those that do not. */
-    record Keys(SourceKeys of, boolean others) {}
+    /**
+     * The rows that have these keys, or with {@code others} those that do not.
+     *
+     * @param keeper the id of the job whose scratch has them, unless that is the task's own
+     */
+    record Keys(SourceKeys of, boolean others, @Nullable String keeper) {
+        public Keys(SourceKeys of, boolean others) {
+            this(of, others, null);
+        }
+    }
 
     /**
      * How rows are hashed, and which shard each has.

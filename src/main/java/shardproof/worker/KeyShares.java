@@ -6,6 +6,7 @@ import shardproof.scan.RowScanner;
 import shardproof.task.ProofTask;
 import shardproof.workstore.LostObjectException;
 import shardproof.workstore.RestoredKeys;
+import shardproof.workstore.Scratch;
 
 /** Goes through the rows that a pick by keys admits, in as many passes as its keys need to fit into memory. */
 final class KeyShares {
@@ -27,7 +28,8 @@ final class KeyShares {
     private static RowScanner.RowFilter filter(
             ProofTask.Keys keys, TaskContext context, TaskStores stores, int share, int shares) throws IOException {
         try {
-            return keys.of().filter(stores.scratch(), share, shares, keys.others());
+            Scratch kept = keys.keeper() == null ? stores.scratch() : context.scratchOf(keys.keeper());
+            return keys.of().filter(kept, share, shares, keys.others());
         } catch (LostObjectException own) {
             try {
                 return keys.of().filter(context.scratchOf(RestoredKeys.FOLDER), share, shares, keys.others());

@@ -50,13 +50,10 @@ final class PickedRows implements AutoCloseable {
         scanner = new ReadingScanner(context, layout, reading);
     }
 
-    /** A file counts whole or not at all. Returns whether it has given any row. */
-    boolean add(StoredFile file, String sha256, Function<FileRole.Data, RowSource> open, FileRole.Data role)
-            throws FileFault {
-        return add(file, sha256, open, role, (_, _) -> true);
-    }
-
-    /** The same for only some keys. A file may come once for each of several filters that share none. */
+    /**
+     * A file counts whole or not at all, and may come once for each of several filters that share no key. Returns whether it
+     * has given any row.
+     */
     boolean add(
             StoredFile file,
             String sha256,

@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -18,7 +19,10 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.format.FileFault;
 import shardproof.input.Input;
 import shardproof.input.RowSource;
@@ -101,6 +105,7 @@ record ProofRunner(TaskContext context, TaskStores stores, InputReader reader) {
                 .filter(picked(task.pick(), task.shards(), listed))
                 .filter(file -> !excluded.contains(file.path()) && !unrelated.contains(file))
                 .toList();
+        InputReader.Witness witness = witness(task.lastRead(), files);
         long[] twins = marksOf(task.without().twins());
         try (var rows = new PickedRows(context, task.layout(), task.pick().reading(), task.shards());
                 var erased = new SelectedRows(
@@ -108,22 +113,54 @@ record ProofRunner(TaskContext context, TaskStores stores, InputReader reader) {
                         task.layout(),
                         task.pick().erasing(List.of()),
                         task.pick().erased())) {
-            reader.forEachConfirmed(files, StoredFile::physical, _ -> {}, (file, fetched) -> {
-                Split split = requireNonNull(splits.get(file));
-                try {
-                    if (fetched.failure() == null && Arrays.binarySearch(twins, markOf(fetched.sha256())) < 0) {
-                        Function<FileRole.Data, RowSource> open = role -> input.open(split, role, fetched::content);
-                        var role = (FileRole.Data) input.roleOf(split);
-                        if (rows.add(file, fetched.sha256(), open, role) && erased.admits(role)) {
-                            erased.add(open, role, (_, _) -> true);
+            KeyShares.forEach(task.pick().keys(), context, stores, keys -> {
+                reader.forEachConfirmed(files, StoredFile::physical, witness, (file, fetched) -> {
+                    Split split = requireNonNull(splits.get(file));
+                    try {
+                        if (fetched.failure() == null && Arrays.binarySearch(twins, markOf(fetched.sha256())) < 0) {
+                            Function<FileRole.Data, RowSource> open = role -> input.open(split, role, fetched::content);
+                            var role = (FileRole.Data) input.roleOf(split);
+                            if (rows.add(file, fetched.sha256(), open, role, keys) && erased.admits(role)) {
+                                erased.add(open, role, keys);
+                            }
+                        }
+                    } catch (FileBlocks.Failure failure) {
+                        witness.tell(failure.refusal);
+                    } catch (FileFault fault) {
+                        // Any other fault may come from this reading, which need not be that of the file's job.
+                        if (fault.code() == Code.FILE_DAMAGED) {
+                            witness.tell(ChunkScan.refusal(file, fault));
                         }
                     }
-                } catch (FileFault | FileBlocks.Failure e) {
-                    LoggerFactory.getLogger(ProofRunner.class).debug("A damaged file proves nothing", e);
-                }
+                });
+                erased.stopCounting();
             });
             return rows.result(files).less(erased.result(stores.scratch()));
         }
+    }
+
+    /** A bad file merely proves nothing here, but the jobs that have verified it must hear of it. */
+    private InputReader.Witness witness(@Nullable String lastRead, List<StoredFile> files) throws IOException {
+        Map<StoredFile, String> earlier = new HashMap<>();
+        if (lastRead != null) {
+            Set<StoredFile> read = Set.copyOf(Lists.transform(files, StoredFile::physical));
+            forEachEntry(manifests().pagesOf(lastRead, true), files, entry -> {
+                if (entry.sha256() != null && read.contains(entry.file().physical())) {
+                    earlier.put(entry.file().physical(), entry.sha256());
+                }
+            });
+        }
+        return new InputReader.Witness() {
+            @Override
+            public void tell(Refusal finding) {
+                new SecondRead(context, stores, reader).tell(finding);
+            }
+
+            @Override
+            public @Nullable String earlierSha256(StoredFile file) {
+                return earlier.get(file);
+            }
+        };
     }
 
     /** Sorted. */

@@ -171,7 +171,7 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
     }
 
     /** The task's own report counts only while a run waits for it. */
-    private void tell(Refusal failure) {
+    void tell(Refusal failure) {
         String path = failure.path();
         if (failure.code() != Code.FILE_CHANGED && path != null && context.places.isUnmoved()) {
             int owner = path.startsWith(context.layout.archiveRoot()) ? FileRole.ARCHIVE : FileRole.NO_SHARD;

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.Code;
-import shardproof.common.KnownBug;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
 import shardproof.reconcile.Verdict;
@@ -108,20 +107,23 @@ class DisguisedArchiveTest extends OnSite {
     }
 
     @Test
-    @KnownBug("another job's gate cannot pick checked rows by their keys, as their own audit does")
     void checkedRowsThatWereCompactedWithLateOnesStopNoOtherTable() throws IOException {
         site.verify();
         site.check(0, null);
         site.delete("source/shard=0");
+        site.write(Site.archive(0), Row.range(0, 2, 5));
+        verifySecondJob("other/", "all", "body");
+        Site.assertRefused(site.release(0, null), Code.RELEASED_ROWS_AT_RISK, "notes");
+
         site.write(Site.archive(0), Row.range(0, 1, 5));
         verifySecondJob("other/", "all", "body");
 
         assertThat(site.release(0, null).code()).isNull();
     }
 
+    /** A saved list of files to delete still names that path, so the archive's own gate would refuse the file too. */
     @Test
-    @KnownBug("a new file under a once released name proves nothing at another job's gate")
-    void norDoesAnArchiveThatHasMovedBackToAReleasedPath() throws IOException {
+    void anArchiveThatHasMovedBackToAReleasedPathCountsOnceItsFilesHaveOtherNames() throws IOException {
         releaseFirstJob("first");
         String columns = "body: string, region: string";
         site.write(
@@ -135,7 +137,34 @@ class DisguisedArchiveTest extends OnSite {
         site.verifyAs(job("first", columns, "export/first/", "kept/first/"));
         verifySecondJob("other/", "all", "body");
 
+        Site.assertRefused(site.release(0, null), Code.RELEASED_ROWS_AT_RISK, "under unreleased names");
+
+        site.move("kept/first/all", "kept/first/back");
         assertThat(site.release(0, null).code()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"other rows", "no Parquet", "unreadable", "nothing"})
+    void whatAnotherTablesGateFindsInAnArchivePutsItInDoubt(String fault) throws IOException {
+        site.verify();
+        site.certificate(1);
+        verifySecondJob("other/", "all", "body");
+        site.write(Site.archive(4), Row.all(4).reversed());
+        byte[] other = Row.file(Row.altered(1)).bytes();
+        switch (fault) {
+            case "other rows" -> site.rot(Site.archive(1), other);
+            case "no Parquet" -> site.rot(Site.archive(1), new byte[other.length]);
+            case "unreadable" ->
+                site.store.always(WatchedStore.Moment.BEFORE_READ, Site.archive(1), () -> {
+                    throw new IOException("Input/output error");
+                });
+            default -> {}
+        }
+        boolean sound = fault.equals("nothing");
+        assertThat(site.fetch(0).code()).isEqualTo(sound ? null : Code.RELEASED_ROWS_AT_RISK);
+
+        assertThat(verdicts(site.verifyAs(Site.JOB)).get(1) == Verdict.VERIFIED).isEqualTo(sound);
+        assertThat(site.release(1, null).code() == null).isEqualTo(sound);
     }
 
     private void assertGate(boolean homeIsGone) throws IOException {

@@ -11,12 +11,14 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.tasks.Session;
 import shardproof.job.Job;
 import shardproof.job.Locations;
+import shardproof.rules.Decision;
 import shardproof.rules.custody.Provable;
 import shardproof.store.Place;
 import shardproof.task.CustodyTask;
@@ -67,20 +69,38 @@ record ListedFiles(Session session, Job layout, List<Place> places, ProofTask.Wi
     }
 
     @Override
+    public List<ProofTask.Keys> keysFor(Provable record) {
+        return session.ledger.states().stream()
+                .filter(job -> !job.temporary())
+                .flatMap(job -> SearchedFiles.keysIn(
+                        job.custody(), record, job.context().id())
+                        .stream())
+                .toList();
+    }
+
+    @Override
     public CompletableFuture<ProofSums> sum(ProofTask.Pick pick, List<Provable> records) {
         List<@Nullable String> nodes = records.stream()
                 .<@Nullable String>map(record -> record.home().node())
                 .distinct()
                 .toList();
         String lastProof = nodes.size() == 1 ? nodes.getFirst() : null;
-        // The manifest may be lost, and it only spares reads.
-        return sum(pick, records, lastProof)
+        String lastRead = Stream.concat(
+                        Stream.ofNullable(session.ledger.find(layout.name()))
+                                .flatMap(job -> job.standing().stream())
+                                .map(Decision.Basis::archiveNode),
+                        nodes.stream().flatMap(Stream::ofNullable))
+                .findFirst()
+                .orElse(null);
+        // The manifests may be lost, and the digest decides without them.
+        return sum(pick, records, lastProof, lastRead)
                 .exceptionallyCompose(failure -> TaskFailures.ignore(
-                        lastProof == null ? CompletableFuture.failedFuture(failure) : sum(pick, records, null),
+                        lastRead == null ? CompletableFuture.failedFuture(failure) : sum(pick, records, null, null),
                         ProofSums.NONE));
     }
 
-    private CompletableFuture<ProofSums> sum(ProofTask.Pick pick, List<Provable> records, @Nullable String lastProof) {
+    private CompletableFuture<ProofSums> sum(
+            ProofTask.Pick pick, List<Provable> records, @Nullable String lastProof, @Nullable String lastRead) {
         long rows = records.stream()
                 .mapToLong(record -> Objects.requireNonNull(record.digest()).count())
                 .sum();
@@ -88,8 +108,8 @@ record ListedFiles(Session session, Job layout, List<Place> places, ProofTask.Wi
         List<Integer> shards = SearchedFiles.shardsOf(records);
         return Futures.each(
                         ContiguousSet.closedOpen(0, parts),
-                        part -> session.run(
-                                new ProofTask.SumListed(layout, places, pick, shards, without, lastProof, part, parts)))
+                        part -> session.run(new ProofTask.SumListed(
+                                layout, places, pick, shards, without, lastProof, lastRead, part, parts)))
                 .thenApply(ProofSums::of);
     }
 

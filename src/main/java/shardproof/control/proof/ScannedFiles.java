@@ -21,7 +21,6 @@ import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.rules.Placing;
-import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Provable;
@@ -109,17 +108,9 @@ record ScannedFiles(ScanStage sides, Map<Integer, ScanStage.Scans> byOwner) impl
         return sides.failures().all(parts).thenApply(ProofSums::of);
     }
 
-    /** A record's keys also pick its remainders, and all but a top-up's later keys pick its base. */
     @Override
     public List<ProofTask.Keys> keysFor(Provable record) {
-        Custody own = sides.listing().state().custody();
-        return !areArchived() || own.provable(record.id()) == null
-                ? List.of()
-                : ProofRule.withKeysToTry(own.lineage(record)).stream()
-                        .map(basis -> new ProofTask.Keys(
-                                Objects.requireNonNull(basis.keys()),
-                                basis.source().topUp() != null))
-                        .toList();
+        return areArchived() ? SearchedFiles.keysIn(sides.listing().state().custody(), record, null) : List.of();
     }
 
     @Override

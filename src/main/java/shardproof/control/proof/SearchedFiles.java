@@ -1,10 +1,13 @@
 package shardproof.control.proof;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.Job;
+import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Provable;
 import shardproof.task.ProofSums;
 import shardproof.task.ProofTask;
@@ -34,6 +37,18 @@ interface SearchedFiles {
     /** No erasure applies to a source. */
     default boolean areArchived() {
         return true;
+    }
+
+    /** A record's keys also pick its remainders, and all but a top-up's later keys pick its base. */
+    static List<ProofTask.Keys> keysIn(Custody custody, Provable record, @Nullable String keeper) {
+        return custody.provable(record.id()) == null
+                ? List.of()
+                : ProofRule.withKeysToTry(custody.lineage(record)).stream()
+                        .map(basis -> new ProofTask.Keys(
+                                Objects.requireNonNull(basis.keys()),
+                                basis.source().topUp() != null,
+                                keeper))
+                        .toList();
     }
 
     static List<Integer> shardsOf(List<Provable> records) {

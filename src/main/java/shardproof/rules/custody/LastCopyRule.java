@@ -117,7 +117,7 @@ public record LastCopyRule(Job job, SideSettings side, SourceTraits traits) {
         }
         return new Refusal(
                 Code.RELEASED_ROWS_AT_RISK,
-                ("the source may hold the last copy of the column %s of %s, whose rows are not proved apart from it at %s."
+                ("the source may hold the last copy of the column %s of %s, whose rows are not proved apart from it, under unreleased names, at %s."
                                 + " Compare that column, or verify the job %s where its archive now lies, or end that job's obligations by"
                                 + " `--shards` or `--id`: `retire` rows that are no longer needed, and `withdraw` a trial;"
                                 + " --waive REASON gives up what this job does not compare")
