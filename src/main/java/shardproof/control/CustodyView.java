@@ -36,6 +36,7 @@ import shardproof.rules.custody.FailedAudits;
 import shardproof.rules.custody.FailedAudits.Failure;
 import shardproof.rules.custody.GoneRule;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.VanishedSourceRule;
 
 /** What a job's obligations, acts and audits add to its verdicts. */
 final class CustodyView {
@@ -147,13 +148,34 @@ final class CustodyView {
             return null;
         }
         if (failure.finding().owedRows() == null) {
-            boolean unread = failure.finding().code() != Code.UNACCOUNTED;
-            return (unread && isVerifiedSince(shard, failure.report())) ? null : failure;
+            boolean ended = failure.finding().code() == Code.UNACCOUNTED
+                    ? isAccountedFor(shard, failure.report())
+                    : isVerifiedSince(shard, failure.report());
+            return ended ? null : failure;
         }
         List<String> unproved = failure.finding().unproved();
         return custody.open(shard).stream().anyMatch(owed -> unproved.isEmpty() || unproved.contains(owed.id()))
                 ? failure
                 : null;
+    }
+
+    /** Whether the operator has done what an audit advises for a shard that may have had a release. Two empty sides are equal too. */
+    private boolean isAccountedFor(int shard, AuditReport report) {
+        List<String> blanks = custody.of(shard).stream()
+                .filter(owed -> owed.digest() == null)
+                .map(Obligation::id)
+                .toList();
+        return custody.blank(shard) == null
+                && ((isVerifiedSince(shard, report) && VanishedSourceRule.hadRows(job.shard(shard)))
+                        || hasActSince(report, Act.Type.WITHDRAW, blanks));
+    }
+
+    private boolean hasActSince(AuditReport report, Act.Type type, List<String> obligations) {
+        Instant ended = Instant.parse(report.at());
+        return custody.acts().stream()
+                .anyMatch(act -> act.type() == type
+                        && Instant.parse(act.at()).isAfter(ended)
+                        && !Collections.disjoint(act.obligations(), obligations));
     }
 
     private boolean isVerifiedSince(int shard, AuditReport report) {
@@ -168,11 +190,7 @@ final class CustodyView {
     /** An audit's advice may not fit what a later erasure or acceptance has left. */
     private Alarm alarmOf(Failure failure) {
         AuditReport.Finding finding = failure.finding();
-        Instant ended = Instant.parse(failure.report().at());
-        boolean overtaken = custody.acts().stream()
-                .anyMatch(act -> act.type() == Act.Type.ERASE
-                        && Instant.parse(act.at()).isAfter(ended)
-                        && !Collections.disjoint(act.obligations(), finding.unproved()));
+        boolean overtaken = hasActSince(failure.report(), Act.Type.ERASE, finding.unproved());
         return new Alarm(
                 requireNonNullElse(finding.code(), Code.UNSPECIFIED),
                 "the shard has passed no audit since that of %s found it %s: %s"

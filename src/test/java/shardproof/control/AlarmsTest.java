@@ -5,6 +5,7 @@ import static shardproof.control.Site.archive;
 
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,34 @@ class AlarmsTest extends OnErasures {
                 .containsExactly(0);
         new Auditor(site).end(Act.Type.WITHDRAW, 0, "unproved");
         assertThat(alarms()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"verified", "withdrawn", "emptied"})
+    void aShardThatARestoreLeftUnaccountedHasAnAlarmUntilTheAdviceIsFollowed(String end) throws Exception {
+        site.verify();
+        site.release(1, null);
+        site.release(2, null);
+        var auditor = new Auditor(site);
+        Path bundle = auditor.bundle();
+        site.close();
+        site.delete("state");
+        auditor.restore(bundle);
+        audit();
+        assertThat(alarms()).containsExactly("0 unaccounted");
+
+        switch (end) {
+            case "withdrawn" -> SiteActs.withdraw(site, "notes", 0);
+            case "emptied" -> {
+                site.delete("source/shard=0");
+                site.write("source/shard=0/none.parquet", List.<Row>of());
+                site.delete(archive(0));
+                site.delete(archive(3));
+                site.verify();
+            }
+            default -> site.verify();
+        }
+        assertThat(alarms()).isEqualTo(end.equals("emptied") ? List.of("0 unaccounted") : List.of());
     }
 
     @Test

@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 import static shardproof.control.Site.source;
@@ -7,12 +8,15 @@ import static shardproof.control.Site.verdicts;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.Request;
 import shardproof.common.Code;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
+import shardproof.job.Job;
 import shardproof.reconcile.Verdict;
 
 /** No name of a folder, a column or a table shows that a source is not an earlier archive. Only the owed rows at their home do. */
@@ -165,6 +169,25 @@ class DisguisedArchiveTest extends OnSite {
 
         assertThat(verdicts(site.verifyAs(Site.JOB)).get(1) == Verdict.VERIFIED).isEqualTo(sound);
         assertThat(site.release(1, null).code() == null).isEqualTo(sound);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLossThatAnAuditReportsStopsAGateThatHasProvedTheRowsAlready(boolean lost) throws IOException {
+        releaseFirstJob("first");
+        Job first = site.job();
+        verifySecondJob("moved/", "emea.parquet", "body");
+        site.store.once(WatchedStore.Moment.BEFORE_LISTING, "/cold/", 1, () -> {
+            if (lost) {
+                site.delete("kept/first/all");
+            }
+            long run = requireNonNull(
+                    site.call(new Request.Audit(first, null, null, false)).run());
+            Site.await(() -> site.call(new Request.Status("first", null, List.of(), false))
+                            .finishedRun()
+                    >= run);
+        });
+        assertThat(site.release(0, null).code()).isEqualTo(lost ? Code.RELEASED_ROWS_AT_RISK : null);
     }
 
     private void assertGate(boolean homeIsGone) throws IOException {

@@ -58,6 +58,8 @@ final class CustodyStep {
     /** By id, the homes with which each obligation has been tested. */
     private final Map<String, Set<Home>> tested = new HashMap<>();
 
+    private final Set<Owing.Warning> heeded = new HashSet<>();
+
     private final Set<String> searched = new HashSet<>();
     private final Map<Integer, Set<String>> tablesByShard = new HashMap<>();
 
@@ -90,12 +92,13 @@ final class CustodyStep {
         });
     }
 
-    /** Tests the obligations that are new, or have another home, since the last call. */
+    /** Tests the obligations that are new, or have another home or a warning, since the last call. */
     CompletableFuture<Void> inspect() {
         if (candidates.shards().isEmpty()) {
             return Futures.done();
         }
         Owing owing = new Owing(session.ledger);
+        owing.warnings().filter(heeded::add).forEach(warning -> tested.remove(warning.obligation()));
         List<Obligation> covering =
                 owing.all().stream().filter(owed -> searched.add(owed.id())).toList();
         Map<Obligation, List<Home>> open = new LinkedHashMap<>(owing.open());
@@ -137,6 +140,9 @@ final class CustodyStep {
     private CompletableFuture<Void> attempt(ListingSnapshot listing, Supplier<List<Request.Claim>> passing) {
         Fence fence = session.ledger.fence();
         return inspect().thenCompose(inspected -> {
+            if (isWarned()) {
+                return attempt(listing, passing);
+            }
             JobState now = session.state();
             losses.inspect(now.custody(), listing);
             List<Request.Claim> claims = passing.get();
@@ -157,7 +163,7 @@ final class CustodyStep {
             return CompletableFuture.allOf(moved, cautions, remainders)
                     .thenCompose(known -> lists.find(added))
                     .thenCompose(voids -> requireNoRecovery().thenApply(current -> voids))
-                    .thenCompose(voids -> passing.get().equals(claims)
+                    .thenCompose(voids -> passing.get().equals(claims) && !isWarned()
                             ? session.attempt(new CustodyCommand.Owe(
                                             session.job.name(),
                                             grants,
@@ -175,6 +181,12 @@ final class CustodyStep {
                             : completedFuture(false))
                     .thenCompose(settled -> settled ? Futures.done() : attempt(listing, passing));
         });
+    }
+
+    /** Whether the ledger has heard of damage at a home since that was tested. */
+    private boolean isWarned() {
+        return !candidates.shards().isEmpty()
+                && !new Owing(session.ledger).warnings().allMatch(heeded::contains);
     }
 
     /** Comes after every other fact, since a run or a gate can outlast a recovery, whose ledger would lack this record. */
