@@ -64,6 +64,11 @@ public record ProofSums(Map<Integer, Digest> rows, Set<Integer> misplaced, List<
         return rows.getOrDefault(shard, Digest.EMPTY);
     }
 
+    /** How many rows of the shard were picked, before the erasures changed them. */
+    public long storedIn(int shard) {
+        return rowsOf(shard).count() + erased.changeOf(shard).taken().count();
+    }
+
     /** Whether the shard's picked rows have this digest, and all lie where a query would look for them. */
     public boolean give(int shard, Digest digest) {
         return rowsOf(shard).equals(digest) && !misplaced.contains(shard);

@@ -123,13 +123,15 @@ class ErasureTest extends OnErasures {
     }
 
     @Test
-    void anErasureIsRefusedWhileAnObligationThatCouldHoldItsRowsIsUnproved() throws Exception {
+    void anErasureIsRefusedWhileAnObligationIsUnproved() throws Exception {
         releaseAll();
         site.write(archive(3), Row.range(3, 1, 2));
 
         assertThat(ask(tenants(0), false, false).code()).isEqualTo(Code.RELEASED_ROWS_DIFFER);
         assertThat(ask(tenants(3), false, false).code()).isEqualTo(Code.RELEASED_ROWS_DIFFER);
         assertThat(ask(idsBefore(2), false, false).code()).isEqualTo(Code.RELEASED_ROWS_DIFFER);
+        assertThat(ask(tenants(1), false, false).code()).isEqualTo(Code.RELEASED_ROWS_DIFFER);
+        site.write(archive(3), Row.all(3));
         assertThat(erase(tenants(1)).rows()).isEqualTo(3);
     }
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.certificate.ActRecord;
+import shardproof.common.Code;
 import shardproof.common.Parallel;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
@@ -85,9 +86,12 @@ class ErasureUnderChangeTest extends OnErasures {
         site.verifyAs(Site.JOB.replace(", body: string", "").replace("  path:", "  uncompared: [body]\n  path:"));
         SiteActs.waive(site, 0);
 
-        erase(tenants(0));
-
+        assertThat(ask(tenants(0), false, false).code()).isEqualTo(Code.RELEASED_ROWS_DIFFER);
         assertThat(new Auditor(site).findings()).containsExactly("0 VERIFIED", "1 unaccounted");
+
+        recorded(site.call(new Request.Withdraw(site.job().name(), List.of(1), List.of(), "unused", false)));
+        erase(tenants(0));
+        assertThat(new Auditor(site).findings()).startsWith("0 VERIFIED");
     }
 
     @Test

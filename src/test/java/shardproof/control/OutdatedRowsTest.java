@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.common.Code;
 import shardproof.common.KnownBug;
 import shardproof.reconcile.Verdict;
 
@@ -176,10 +177,28 @@ class OutdatedRowsTest extends OnErasures {
         passes();
         site.write(archive(3), Row.all(3));
         site.verify();
-        assertThat(site.check(0, null).refusal()).isNull();
+        assertThat(site.check(0, null).code()).isEqualTo(Code.RELEASED_ROWS_DIFFER);
         fails();
+
         accept(false);
+        assertThat(site.check(0, null).refusal()).isNull();
         passes();
+    }
+
+    @Test
+    void erasedRowsThatAreReleasedAgainAsATopUpAreOwed() throws Exception {
+        releaseAll();
+        erase(tenants(3));
+        site.delete(archive(3));
+        passes();
+
+        site.write(Site.source(3) + "-again", Row.all(3));
+        site.write(archive(3) + "-again", Row.all(3));
+        releaseAll();
+
+        passes();
+        site.delete(archive(3) + "-again");
+        fails();
     }
 
     @Test
@@ -246,7 +265,6 @@ class OutdatedRowsTest extends OnErasures {
     }
 
     @Test
-    @KnownBug("a shard with only a check cannot be topped up once its job has gained a column")
     void aCheckedShardIsToppedUpUnderAnAddedColumn() throws Exception {
         check();
         writeLate(0, 4);
@@ -266,7 +284,6 @@ class OutdatedRowsTest extends OnErasures {
     }
 
     @Test
-    @KnownBug("without its selector, an erasure that has not begun fails the audit once a later one has closed")
     void aBundlePassesAnErasureThatALaterOneHasOvertaken() throws Exception {
         releaseAll();
         erase(tenants(0));

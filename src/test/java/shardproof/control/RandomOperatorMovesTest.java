@@ -107,109 +107,33 @@ class RandomOperatorMovesTest {
             a certified shard fails on a verified late row that an open erasure selects | START 3 114, ERASE 2 73, TOP_UP 2 9
             an erasure is signed despite another job's loss before a move | START 1 107, LOSE 6 71, REWRITE 8 41, ERASE 10 76
             an audit reads the old path after an added column, a move and a migration | TOP_UP 8 23, DEFAULT 2 27, REWRITE 2 76, MIGRATE 2 58
+            an acceptance that finds no loss leaves late rows unowed | TOP_UP 2 26, MEND 2 69
+            the base of an accepted top-up passes as the whole shard | START 0 101, ACCEPT 8 68, TOP_UP 6 108, MEND 4 18
+            a sound archive fails once an erasure follows one that has lost its values | ERASE 4 93, ROLL_BACK 2 94, ERASE 2 20
+            an accepted archive fails while an erasure has lost its values | ERASE 4 117, ROLL_BACK 4 24, ACCEPT 0 119
+            an acceptance forgets the verified top-up of another tenant | TOP_UP 0 67, ACCEPT 2 77
+            an overtaken erasure without its values fails the unchanged archive | ERASE 0 21, ERASE 10 95, ROLL_BACK 3 19
+            a checked shard cannot be topped up under an added column | START 7 108, DEFAULT 2 112, TOP_UP 0 7
+            a top-up is refused after an unverified late row was accepted | TOP_UP 0 112, MEND 2 42, ACCEPT 0 114, TOP_UP 2 71
+            a top-up after an acceptance is refused once an added column is removed | DEFAULT 3 58, ACCEPT 2 89, TOP_UP 0 18, DEFAULT 0 41
+            an erasure is signed despite a loss in another shard | LOSE 2 82, ERASE 3 33
+            accepting one tenant fails the audit on the checked top-up of another | ERASE 4 65, TOP_UP 2 108, MEND 0 26
+            accepting one tenant after a withdrawal fails the audit on the erasure of another | START 6 38, ERASE 2 108, ERASE 0 11, LOSE 0 87, WITHDRAW 0 55, ACCEPT 6 37
+            of two erasures without their values one closes with the other | ERASE 2 60, ERASE 0 81, ROLL_BACK 2 84
+            an accepted archive fails once a begun erasure is withdrawn | START 7 13, ERASE 4 68, ACCEPT 8 2, WITHDRAW 0 38
+            erased rows return to a certified shard after an acceptance between two erasures | START 7 84, ERASE 0 66, ACCEPT 2 99, ERASE 0 28, REWRITE 1 40
+            after an acceptance an export with a late row readmits erased rows | START 1 26, REWRITE 0 87, ERASE 0 2, MEND 2 91, PUT_BACK 0 54, TOP_UP 0 31
+            erased rows return to a shard that was accepted as empty under an added column | ERASE 4 92, DEFAULT 2 57, REWRITE 6 54, ACCEPT 6 48, DEFAULT 10 19, ERASE 4 18, REWRITE 3 68
+            an open erasure hides an accepted late row | TOP_UP 0 89, ERASE 0 85, PUT_BACK 0 73, ACCEPT 0 70, WITHDRAW 2 44
             """)
     void whatTheHuntFoundStaysFixed(String name, String moves) {
         assertThat(failure(moves)).as(name).isNull();
     }
 
     @Test
-    @KnownBug("an acceptance that finds no loss leaves late rows unowed")
-    void anAcceptanceOwesALateRow() {
-        assertThat(failure("TOP_UP 2 26, MEND 2 69")).isNull();
-    }
-
-    @Test
-    @KnownBug("the base of an accepted top-up passes as the whole shard")
-    void anAcceptedTopUpIsOwed() {
-        assertThat(failure("START 0 101, ACCEPT 8 68, TOP_UP 6 108, MEND 4 18")).isNull();
-    }
-
-    @Test
-    @KnownBug("a sound archive fails once an erasure follows one that has lost its values")
-    void anErasureWithoutValuesOutlastsAnother() {
-        assertThat(failure("ERASE 4 93, ROLL_BACK 2 94, ERASE 2 20")).isNull();
-    }
-
-    @Test
-    @KnownBug("an accepted archive fails while an erasure has lost its values")
-    void anErasureWithoutValuesOutlastsAnAcceptance() {
-        assertThat(failure("ERASE 4 117, ROLL_BACK 4 24, ACCEPT 0 119")).isNull();
-    }
-
-    @Test
-    @KnownBug("an acceptance forgets another tenant's verified top-up")
-    void aTopUpOutlastsAnAcceptance() {
-        assertThat(failure("TOP_UP 0 67, ACCEPT 2 77")).isNull();
-    }
-
-    @Test
-    @KnownBug("an overtaken erasure without its values fails the unchanged archive")
-    void anOvertakenErasurePassesWithoutValues() {
-        assertThat(failure("ERASE 0 21, ERASE 10 95, ROLL_BACK 3 19")).isNull();
-    }
-
-    @Test
-    @KnownBug("a checked shard cannot be topped up under an added column")
-    void aCheckedShardIsToppedUpUnderAnAddedColumn() {
-        assertThat(failure("START 7 108, DEFAULT 2 112, TOP_UP 0 7")).isNull();
-    }
-
-    @Test
-    @KnownBug("a top-up is refused after an unverified late row was accepted")
-    void aTopUpFollowsAnAcceptedLateRow() {
-        assertThat(failure("TOP_UP 0 112, MEND 2 42, ACCEPT 0 114, TOP_UP 2 71"))
-                .isNull();
-    }
-
-    @Test
-    @KnownBug("a top-up after an acceptance is refused once an added column is removed")
-    void aTopUpOutlastsAnAddedColumn() {
-        assertThat(failure("DEFAULT 3 58, ACCEPT 2 89, TOP_UP 0 18, DEFAULT 0 41"))
-                .isNull();
-    }
-
-    @Test
     @KnownBug("a home does not follow a move while its top-up is refused")
     void aRefusedShardMovesItsHome() {
         assertThat(failure("TOP_UP 8 98, ERASE 8 8, REWRITE 1 14, MIGRATE 10 25"))
-                .isNull();
-    }
-
-    @Test
-    @KnownBug("an erasure is signed despite a loss in another shard")
-    void aLossInAnotherShardStopsAnErasure() {
-        assertThat(failure("LOSE 2 82, ERASE 3 33")).isNull();
-    }
-
-    @Test
-    @KnownBug("accepting one tenant fails the audit on another's checked top-up")
-    void aCheckedTopUpOutlastsAnAcceptance() {
-        assertThat(failure("ERASE 4 65, TOP_UP 2 108, MEND 0 26")).isNull();
-    }
-
-    @Test
-    @KnownBug("accepting one tenant after a withdrawal fails the audit on another's erasure")
-    void aHalfDoneErasureOutlastsAnAcceptance() {
-        assertThat(failure("START 6 38, ERASE 2 108, ERASE 0 11, LOSE 0 87, WITHDRAW 0 55, ACCEPT 6 37"))
-                .isNull();
-    }
-
-    @Test
-    @KnownBug("of two erasures without their values, one closes with the other")
-    void twoErasuresWithoutValuesCloseOneByOne() {
-        assertThat(failure("ERASE 2 60, ERASE 0 81, ROLL_BACK 2 84")).isNull();
-    }
-
-    @Test
-    @KnownBug("an accepted archive fails once a begun erasure is withdrawn")
-    void anOvertakenErasureCanBeWithdrawn() {
-        assertThat(failure("START 7 13, ERASE 4 68, ACCEPT 8 2, WITHDRAW 0 38")).isNull();
-    }
-
-    @Test
-    @KnownBug("erased rows return to a certified shard after an acceptance between two erasures")
-    void overlappingErasuresStayInACertifiedShard() {
-        assertThat(failure("START 7 84, ERASE 0 66, ACCEPT 2 99, ERASE 0 28, REWRITE 1 40"))
                 .isNull();
     }
 
@@ -224,21 +148,6 @@ class RandomOperatorMovesTest {
     @KnownBug("a closed redaction is undone by withdrawing the deletion of its rows")
     void aRedactionOutlastsAWithdrawnDeletion() {
         assertThat(failure("START 2 61, ERASE 0 97, ERASE 0 59, WITHDRAW 8 34")).isNull();
-    }
-
-    @Test
-    @KnownBug("after an acceptance, an export with a late row readmits erased rows")
-    void anExportAfterAnAcceptanceReadmitsNoErasedRow() {
-        assertThat(failure("START 1 26, REWRITE 0 87, ERASE 0 2, MEND 2 91, PUT_BACK 0 54, TOP_UP 0 31"))
-                .isNull();
-    }
-
-    @Test
-    @KnownBug("erased rows return to a shard that was accepted as empty under an added column")
-    void anEmptiedShardTakesNoErasedRowBack() {
-        assertThat(failure(
-                        "ERASE 4 92, DEFAULT 2 57, REWRITE 6 54, ACCEPT 6 48, DEFAULT 10 19, ERASE 4 18, REWRITE 3 68"))
-                .isNull();
     }
 
     /** Prints all that happens in the steps that a failure names. */

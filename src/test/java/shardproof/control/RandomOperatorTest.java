@@ -162,8 +162,7 @@ class RandomOperatorTest {
     }
 
     @Test
-    @KnownBug("owed rows that were compacted with uncompared ones are not found in a copy")
-    void aChainMovesRowsThatWereCompactedWithLateOnes() {
+    void aChainMovesRowsThatWereToppedUpUnderAnotherColumn() {
         String steps = "TOP_UP 2 60, LATE_ROW 5 52, TEXT_COLUMN 2 10, COMPACT 0 99, TOP_UP 1 82, MOVE_BY_CHAIN 3 103";
 
         assertThat(failure(RandomOperatorStep.parse(steps), new HashMap<>())).isNull();

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -167,15 +168,16 @@ class RepeatedActTest extends OnErasures {
         releaseAll();
         erase(tenants(3));
         site.delete("state/work/scratch");
-        if (!accepted) {
-            erase(tenants(0));
-        }
-        site.delete(archive(0));
-        if (accepted) {
-            recorded(ask(null, true, false, 0));
-        }
+        Supplier<Reply.Acted> later = () -> accepted ? ask(null, true, false, 0) : ask(tenants(0), false, false);
+        site.write(archive(0) + "-4", Row.range(0, 4, 4));
+        assertThat(later.get().code()).isEqualTo(Code.ERASURE_OPEN);
         assertThat(audit().erasures()).hasSize(1);
+
         erase(tenants(3));
+        recorded(later.get());
+        if (!accepted) {
+            site.delete("archive/workspace=0");
+        }
         site.delete(archive(3));
         passes();
     }

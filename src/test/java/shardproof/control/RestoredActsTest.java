@@ -134,7 +134,9 @@ class RestoredActsTest extends OnRestores {
         eraseAndDelete(3);
         Path latest = bundle();
         backup.putBack();
+        site.write(archive(3), Row.all(3));
         erase(tenants(4));
+        site.delete(archive(3));
         site.delete(archive(4));
 
         restore(latest);

@@ -1,7 +1,6 @@
 package shardproof.control.erase;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
@@ -9,7 +8,6 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,8 +18,10 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import shardproof.control.erase.AcceptedTenants.Named;
 import shardproof.control.proof.ArchiveProofs;
 import shardproof.control.proof.ErasedRows;
 import shardproof.control.proof.ScannedArchive;
@@ -30,9 +30,7 @@ import shardproof.control.scans.ScanStage;
 import shardproof.control.tasks.Session;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Digest;
-import shardproof.rules.Decision;
 import shardproof.rules.Placing;
-import shardproof.rules.Terms;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.DoubtfulAct;
 import shardproof.rules.custody.ErasureRule;
@@ -45,7 +43,6 @@ import shardproof.rules.custody.OwedRows;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.Remainder;
-import shardproof.rules.custody.TopUpRule;
 import shardproof.task.ErasureTask;
 import shardproof.task.SelectedSums;
 import shardproof.workstore.EvidenceStore;
@@ -59,15 +56,9 @@ final class Acceptance {
     private final ErasedRows rows;
     private final Tallies tallies;
     private final MovedTenants moved;
-    private final Map<List<?>, Heir> remainders = new LinkedHashMap<>();
+    private final AcceptedRows accepted;
     /** The ids of the obligations that a {@link DoubtfulAct} has reduced. Only whole shards settle that. */
     private final Set<String> doubted = new HashSet<>();
-
-    /** By shard, the most rows that one record has lost. */
-    private final Map<Integer, Long> missing = new HashMap<>();
-
-    /** The named tenants that some terms give to a shard, and the tallies under those terms with their records. */
-    private record Named(int shard, Terms terms, List<String> tenants, Map<String, Provable> tallies) {}
 
     private Acceptance(ScannedArchive scanned, Subtraction total, MovedTenants moved, List<DoubtfulAct> doubtful) {
         this.moved = moved;
@@ -78,6 +69,7 @@ final class Acceptance {
         job = scanned.job();
         rows = scanned.search();
         tallies = new Tallies(scanned);
+        accepted = new AcceptedRows(scanned);
     }
 
     static CompletableFuture<Acceptance> of(ScannedArchive scanned, Subtraction total) {
@@ -94,7 +86,7 @@ final class Acceptance {
         Set<Integer> named = Set.copyOf(shards);
         return accept(
                 shards,
-                (failed, pending) -> Futures.each(
+                (failed, pending) -> latestFirst(
                         failed,
                         owed -> named.containsAll(moved.shardsOf(owed))
                                 ? refuseMisplaced(owed).thenCompose(done -> takeScope(owed, pending))
@@ -111,15 +103,15 @@ final class Acceptance {
                             List<Obligation> concerned = failed.stream()
                                     .filter(owed -> named.containsKey(owed.id()))
                                     .toList();
-                            return tallies.ofArchive(
-                                            concerned.stream()
-                                                    .flatMap(owed -> presentShardsOf(owed).stream())
-                                                    .distinct()
-                                                    .toList(),
-                                            pending)
-                                    .thenCompose(now -> Futures.each(
+                            List<Integer> shards = concerned.stream()
+                                    .flatMap(owed -> presentShardsOf(owed).stream())
+                                    .distinct()
+                                    .toList();
+                            return tallies.ofArchive(shards, pending)
+                                    .thenCompose(now -> latestFirst(
                                             concerned,
-                                            owed -> takeTenants(owed, now, requireNonNull(named.get(owed.id())))));
+                                            owed -> takeTenants(
+                                                    owed, now, requireNonNull(named.get(owed.id())), pending)));
                         }));
     }
 
@@ -130,7 +122,7 @@ final class Acceptance {
         for (Obligation owed : custody.open()) {
             Map<String, Provable> known = tallies.among(custody.lineage(owed));
             if (moved.stays(owed)) {
-                named.put(owed.id(), new Named(owed.shard(), job.terms(), byShard.get(owed.shard()), known));
+                named.put(owed.id(), new Named(owed.shard(), job.terms(), byShard.get(owed.shard()), known.keySet()));
             } else {
                 Provable latest = requireNonNull(Iterables.getLast(known.values(), owed));
                 Placing placing = latest.terms().placing();
@@ -141,13 +133,24 @@ final class Acceptance {
                                 job.terms().withPlacing(placing),
                                 moved.inScopeOf(latest, tenants),
                                 Maps.filterValues(
-                                        known,
-                                        each -> moved.knowsRuleOf(each)
-                                                && Objects.equals(
-                                                        placing, each.terms().placing()))));
+                                                known,
+                                                each -> moved.knowsRuleOf(each)
+                                                        && Objects.equals(
+                                                                placing,
+                                                                each.terms().placing()))
+                                        .keySet()));
             }
         }
         return Maps.filterValues(named, each -> !each.tenants().isEmpty());
+    }
+
+    /** An obligation needs no remainder of its own if that of a later one stands in for it. */
+    private CompletableFuture<?> latestFirst(
+            List<Obligation> obligations, Function<Obligation, CompletableFuture<Void>> take) {
+        return Futures.each(
+                Multimaps.asMap(Multimaps.index(obligations, Obligation::shard)).values(),
+                ofShard -> Futures.inTurn(
+                        ofShard.reversed(), owed -> accepted.covers(owed) ? Futures.done() : take.apply(owed)));
     }
 
     private List<Integer> presentShardsOf(Obligation owed) {
@@ -199,23 +202,17 @@ final class Acceptance {
                                         .flatMap(each -> failed(each.rows()))
                                         .toList(),
                                 pending))
-                        .thenCompose(taken -> {
-                            OutdatingRule.Accepted accepted =
-                                    OutdatingRule.byAcceptance(custody, List.copyOf(remainders.values()));
-                            total.outdated.addAll(accepted.outdated());
-                            return Futures.each(accepted.remainders(), new AcceptedShard(scanned, rows)::recordsOf);
-                        })
-                        .thenAccept(records ->
-                                conclude(records.stream().flatMap(List::stream).toList(), found.values())));
+                        .thenCompose(taken -> rows.pending())
+                        .thenCompose(accepted::all)
+                        .thenAccept(records -> conclude(records, found.values())));
     }
 
     private void conclude(List<Heir> records, Collection<ArchiveProofs.Found> found) {
+        total.outdated.addAll(OutdatingRule.byAcceptance(custody, records));
         total.reduce(custody, records, _ -> true);
-        total.counts.add(new SelectedCount.Part(
-                job.job(),
-                job.home(null),
-                job.job().range(),
-                missing.values().stream().mapToLong(Long::longValue).sum()));
+        records.forEach(record -> total.refuseOvertaking(scanned, custody, record));
+        total.counts.add(
+                new SelectedCount.Part(job.job(), job.home(null), job.job().range(), accepted.missingRows()));
         found.stream()
                 .flatMap(each -> mayHaveLostRows(each.rows()))
                 .map(Obligation::id)
@@ -233,21 +230,39 @@ final class Acceptance {
                         || doubted.contains(owed.id()));
     }
 
-    /** Surplus rows fail no obligation, and go to the shard's last release. Without one, they matter only if they may be lost rows that are back. */
+    /** Oldest first. Further rows fail no obligation, and go to the shard's last one and to its last release, which outlasts a withdrawal. */
     private Stream<Obligation> failed(OwedRows found) {
-        List<Obligation> latestFirst = found.open().reversed();
-        Obligation last = latestFirst.stream()
-                .filter(owed -> owed.kind() == Obligation.Kind.RELEASE)
-                .findFirst()
-                .orElse(latestFirst.getFirst());
-        boolean mayBeMended = found.whole() == null
-                && found.archiveRows() != null
-                && custody.lineage(last).stream().anyMatch(TopUpRule::wasAccepted);
-        return Streams.concat(
-                        found.unproved().stream(),
-                        found.open().stream().filter(owed -> doubted.contains(owed.id())),
-                        Stream.of(last).filter(_ -> found.hasOtherRows() || mayBeMended))
-                .distinct();
+        List<Obligation> staying = found.open().stream().filter(moved::stays).toList();
+        List<Obligation> last = found.archiveRows() == null
+                        || (staying.isEmpty() ? !found.hasOtherRows() : hasJustTheRowsOf(staying.getLast(), found))
+                ? List.of()
+                : Stream.concat(
+                                Stream.of(
+                                        Iterables.getLast(staying, found.open().getLast())),
+                                Streams.findLast(
+                                        staying.stream().filter(owed -> owed.kind() == Obligation.Kind.RELEASE))
+                                        .stream())
+                        .toList();
+        return found.open().stream()
+                .filter(owed -> !found.proved().contains(owed.id())
+                        || doubted.contains(owed.id())
+                        || last.contains(owed)
+                        || (!last.isEmpty()
+                                && staying.contains(owed)
+                                && !custody.erasures().isEmpty()));
+    }
+
+    /** Whether the shard has no late row, and lacks none that a withdrawal would make owed again. */
+    private boolean hasJustTheRowsOf(Obligation owed, OwedRows found) {
+        Provable whole = found.whole();
+        return whole != null
+                && !found.erasing()
+                && !found.hasOtherRows()
+                && ProofRule.ownLine(custody, owed).stream().anyMatch(whole::hasRowsOf)
+                && found.open().stream()
+                        .filter(each -> found.proved().contains(each.id()))
+                        .allMatch(each -> custody.erasures().isEmpty()
+                                || scanned.open().lineageBefore(each).stream().anyMatch(whole::hasRowsOf));
     }
 
     private CompletableFuture<Void> takeScope(Obligation owed, SelectedSums pending) {
@@ -262,12 +277,13 @@ final class Acceptance {
             return scanned.rowsOf(shard, pending)
                     .thenAcceptBoth(
                             rows.pendingIn(List.of(shard)),
-                            (now, resting) -> add(remainder(shard, job.terms(), now, resting, of), lineage.getLast()));
+                            (now, resting) ->
+                                    owe(accepted.heir(shard, job.terms(), now, resting, of), lineage.getLast()));
         }
         return rows.inScopeOf(owed)
                 .thenAcceptBoth(
                         rows.pendingInScopeOf(owed),
-                        (now, resting) -> add(
+                        (now, resting) -> owe(
                                 Heir.remainder(
                                         scanned.session().environment.randomId(),
                                         owed,
@@ -277,84 +293,26 @@ final class Acceptance {
                                 lineage.getLast()));
     }
 
-    private CompletableFuture<Void> takeTenants(Obligation owed, Map<Integer, ErasureTask.Addends> now, Named named) {
+    private void owe(Heir left, Provable before) {
+        Remainder resting = Remainder.of(left);
+        Digest taken = resting.takenBy(resting.erasures());
+        var _ = accepted.owe(left, taken == null ? null : left.digest().plus(taken), before);
+    }
+
+    private CompletableFuture<Void> takeTenants(
+            Obligation owed, Map<Integer, ErasureTask.Addends> now, Named named, SelectedSums pending) {
         List<Integer> shards = presentShardsOf(owed);
         if (shards.isEmpty() || !now.keySet().containsAll(shards)) {
             return refuse(owed);
         }
-        return tallies.closest(
-                        shards.stream()
-                                .map(shard -> requireNonNull(now.get(shard)))
-                                .toList(),
-                        named.tallies().keySet(),
-                        named.tenants())
-                .thenCompose(found -> {
-                    Provable closest = named.tallies().get(found.closest());
-                    if (closest == null) {
-                        return refuse(owed);
-                    }
-                    return found.rows().equals(closest.digest())
-                            ? Futures.done()
-                            : resting(shards, named, closest, found.rows()).thenAccept(resting -> {
-                                Heir remainder = remainder(
-                                        owed.shard(),
-                                        named.terms(),
-                                        found.rows(),
-                                        resting,
-                                        ErasureRule.twinsOf(custody, closest));
-                                add(remainder, closest);
-                                total.tallies.put(remainder.rowsId(), requireNonNull(found.accepted()));
-                            });
-                });
-    }
-
-    /**
-     * What a withdrawal of the open erasures adds back to the {@code accepted} rows. It is what they have yet to take, if the
-     * other tenants still have all their selected rows. Otherwise those rows stay owed as before.
-     */
-    private CompletableFuture<Remainder> resting(List<Integer> shards, Named named, Provable closest, Digest accepted) {
-        Remainder before = Remainder.of(closest);
-        Digest taken = before.takenBy(before.erasures());
-        Set<String> unerased = Maps.filterValues(
-                        named.tallies(),
-                        each -> taken != null
-                                && taken.plus(requireNonNull(closest.digest())).equals(each.digest()))
-                .keySet();
-        return rows.pendingIn(shards).thenCompose(pending -> {
-            Remainder asNow = pending.plus(Remainder.untouchedBy(before.erasures()));
-            if (taken != null && asNow.parts().equals(before.parts())) {
-                return CompletableFuture.completedFuture(asNow);
-            }
-            return tallies.ofArchive(shards, SelectedSums.NONE)
-                    .thenCompose(stored -> tallies.closest(List.copyOf(stored.values()), unerased, named.tenants()))
-                    .thenApply(stored -> stored.closest() != null
-                                    && stored.rows().minus(accepted).equals(asNow.takenBy(asNow.erasures()))
-                            ? asNow
-                            : before.forgetting(scanned.open().redactions())
-                                    .plus(Remainder.untouchedBy(pending.erasures())));
-        });
-    }
-
-    private Heir remainder(int shard, Terms terms, Digest digest, Remainder resting, Set<String> of) {
-        return new Heir(
-                scanned.session().environment.randomId(),
-                shard,
-                terms,
-                job.context().hashKey(),
-                digest,
-                Decision.READER,
-                job.home(null),
-                null,
-                of,
-                resting);
-    }
-
-    private void add(Heir remainder, Provable before) {
-        remainders.merge(
-                List.of(remainder.rowsId(), remainder.terms(), Remainder.of(remainder)),
-                remainder,
-                (first, _) -> first.alsoOf(remainder.of()));
-        long owed = requireNonNullElse(before.digest(), Digest.EMPTY).count();
-        missing.merge(remainder.shard(), Math.max(0, owed - remainder.digest().count()), Math::max);
+        List<ErasureTask.Addends> left =
+                shards.stream().map(shard -> requireNonNull(now.get(shard))).toList();
+        List<ErasureTask.Addends> stored = left.stream()
+                .map(each -> new ErasureTask.Addends(each.shard(), each.hashKey(), null, each.plus(), List.of()))
+                .toList();
+        return rows.pendingIn(shards)
+                .thenCompose(resting -> new AcceptedTenants(scanned, accepted, total, owed, named)
+                        .take(new AcceptedTenants.Now(stored, left, resting), pending))
+                .thenCompose(taken -> taken ? Futures.done() : refuse(owed));
     }
 }

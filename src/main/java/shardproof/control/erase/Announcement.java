@@ -14,13 +14,10 @@ import shardproof.common.Refusal;
 import shardproof.control.proof.ErasedRows;
 import shardproof.control.proof.ScannedArchive;
 import shardproof.control.runtime.Futures;
-import shardproof.control.tasks.Session;
 import shardproof.job.Job;
 import shardproof.job.Selector;
-import shardproof.job.ShardRule;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
-import shardproof.rules.Placing;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.ErasureRule;
@@ -146,7 +143,7 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                 .thenCompose(found -> evenIfAnnouncedAgain(
                                 custody,
                                 found.unproved().stream().filter(expected).toList())
-                        .thenCompose(this::refuse)
+                        .thenAccept(this::refuse)
                         .thenCompose(judged -> rows.subtract(found.records(), stored))
                         .thenAccept(changed -> {
                             Job job = scanned.job().job();
@@ -162,6 +159,10 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                         custody,
                         Lists.transform(rows.made(), ErasedRows.Made::remainder),
                         heir -> Remainder.of(heir).erasures().contains(stored.erasure())))
+                .thenRun(() -> rows.made().stream()
+                        .filter(made -> total.again.isEmpty()
+                                && Remainder.of(made.remainder()).erasures().contains(stored.erasure()))
+                        .forEach(made -> total.refuseOvertaking(scanned, custody, made.parent())))
                 .thenCompose(done -> total.isToBeRecorded()
                         ? new Tallies(scanned)
                                 .ofRemainders(custody, rows.made())
@@ -184,20 +185,10 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                                 .thenApply(ErasedRows.Found::unproved));
     }
 
-    private CompletableFuture<?> refuse(List<Obligation> unproved) {
-        Session session = scanned.session();
-        Placing placing = Placing.of(session.job);
-        return unproved.isEmpty()
-                ? Futures.done()
-                : session.offLoop(() -> {
-                            ShardRule rule = scanned.rule();
-                            return unproved.stream()
-                                    .filter(owed -> ErasureRule.mayHold(
-                                            owed,
-                                            selector.in(session.job),
-                                            placing.equals(owed.terms().placing()) ? rule : null))
-                                    .max(Comparator.comparing(Obligation::kind));
-                        })
-                        .thenAccept(first -> first.map(ErasureRule::unproved).ifPresent(total.refusals::add));
+    private void refuse(List<Obligation> unproved) {
+        unproved.stream()
+                .max(Comparator.comparing(Obligation::kind))
+                .map(ErasureRule::unproved)
+                .ifPresent(total.refusals::add);
     }
 }

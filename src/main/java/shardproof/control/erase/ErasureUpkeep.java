@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
@@ -147,8 +148,17 @@ public record ErasureUpkeep(ScannedArchive scanned, String caller) {
                 ? !erasure.needsSelector()
                         && answersFor(erasure)
                         && pending.left().isEmpty()
+                        && (erasure.checkByte() == null || showsEveryRow(open, found, id))
                 : !pending.left().containsKey(id);
         return gone && lacksItsRows(open, found, id);
+    }
+
+    /** A pick of some files or keys may just have left the selected rows out. */
+    private static boolean showsEveryRow(OpenErasures open, ErasedRows.Found found, String id) {
+        return Multimaps.index(found.records(), each -> each.record().shard()).asMap().entrySet().stream()
+                .filter(shard -> open.concerns(id, shard.getKey()))
+                .allMatch(shard -> shard.getValue().stream()
+                        .anyMatch(each -> each.pick().takesAll() && open.isLeftBy(each.record(), id)));
     }
 
     /** Whether no record from before the erasure was found, and none is missing. */

@@ -12,10 +12,15 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
+import shardproof.control.proof.ScannedArchive;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Erasure;
+import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.Proofs;
+import shardproof.rules.custody.Provable;
 
 /** What one erasure takes from the obligations of all jobs, as it is gathered job by job. */
 final class Subtraction {
@@ -82,6 +87,18 @@ final class Subtraction {
         Set<String> ids = added.stream().filter(counted).map(Heir::id).collect(Collectors.toSet());
         Set<String> reduced = custody.after(Proofs.ofHeirs(added)).forebears(heir -> ids.contains(heir.id()));
         custody.open().stream().map(Obligation::id).filter(reduced::contains).forEach(obligations::add);
+    }
+
+    /** Refuses to change rows from which an erasure without its selector has yet to take some, if that can be repeated and withdrawn. */
+    void refuseOvertaking(ScannedArchive scanned, Custody custody, Provable changed) {
+        OpenErasures open = OpenErasures.of(custody);
+        open.all().stream()
+                .filter(erasure -> erasure.checkByte() != null)
+                .map(Erasure::id)
+                .filter(id -> lost.contains(id) && open.concerns(id, changed.shard()) && !open.isLeftBy(changed, id))
+                .filter(id ->
+                        ErasureRule.isOpenForAll(id, scanned.session().ledger.custodies()))
+                .forEach(id -> refusals.add(ErasureRule.withoutValues(id)));
     }
 
     /** Whether it selects rows whose going no digest would show. */

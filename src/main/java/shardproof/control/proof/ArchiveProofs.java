@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,12 +23,10 @@ import shardproof.control.scans.ScanStage;
 import shardproof.format.Meanings;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Comparison;
-import shardproof.reconcile.Digest;
 import shardproof.rules.Decision;
 import shardproof.rules.Placing;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.GoneRule;
-import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
@@ -37,7 +36,6 @@ import shardproof.rules.custody.Proofs;
 import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.Remainder;
 import shardproof.rules.custody.SurplusRule;
-import shardproof.rules.custody.TopUpRule;
 import shardproof.task.ManifestTask;
 
 /**
@@ -106,17 +104,19 @@ public final class ArchiveProofs {
                 .thenCompose(done -> {
                     var known = new ScannedSums(job, readings, compared);
                     Prover owed = new Prover(
-                            shards.stream()
-                                    .flatMap(shard -> custody.open(shard).stream())
-                                    .map(custody::lineage)
-                                    .toList(),
-                            erasures);
+                                    shards.stream()
+                                            .flatMap(shard -> custody.open(shard).stream())
+                                            .map(custody::lineage)
+                                            .toList(),
+                                    erasures)
+                            .allowingUnbegun();
                     Prover wholes = new Prover(
                                     present.stream()
-                                            .filter(this::isReleased)
+                                            .filter(this::needsWhole)
                                             .map(this::recordsOf)
                                             .toList(),
                                     erasures)
+                            .allowingUnbegun()
                             .accepting(new SurplusRule(custody)::admits);
                     owed.byDigest(known::gives);
                     wholes.byDigest(known::gives);
@@ -127,8 +127,22 @@ public final class ArchiveProofs {
                                     Prover.Picks.ALL_IN_SCOPE,
                                     record -> readings.whole(record, job.terms()),
                                     known.sums()))
-                            .thenCompose(read -> Futures.each(
-                                    shards, shard -> found(shard, owed, wholeOf(shard, wholes, known), compared)));
+                            .thenCompose(read -> withReturnedRows(
+                                    present.stream()
+                                            .filter(shard -> !custody.isReleased(shard)
+                                                    && needsWhole(shard)
+                                                    && wholeOf(shard, wholes, known) == null)
+                                            .toList(),
+                                    owed,
+                                    known))
+                            .thenCompose(returned -> Futures.each(
+                                    shards,
+                                    shard -> found(
+                                            shard,
+                                            owed,
+                                            wholeOf(shard, wholes, known),
+                                            compared.get(shard),
+                                            returned.contains(shard))));
                 })
                 .thenApply(all -> {
                     Map<Integer, Found> byShard = new HashMap<>();
@@ -139,10 +153,9 @@ public final class ArchiveProofs {
 
     private Prover.@Nullable Proof wholeOf(int shard, Prover wholes, ScannedSums known) {
         List<Provable> records = recordsOf(shard);
-        if (shard >= job.job().shardCount() || !isReleased(shard)) {
+        if (shard >= job.job().shardCount() || !needsWhole(shard)) {
             return records.stream()
                     .filter(known::gives)
-                    .filter(record -> !isOutdated(record))
                     .findFirst()
                     .map(record -> new Prover.Proof(record, Prover.Way.DIGEST, List.of(), Meanings.TODAY))
                     .orElse(null);
@@ -151,7 +164,7 @@ public final class ArchiveProofs {
     }
 
     private CompletableFuture<Found> found(
-            int shard, Prover owed, Prover.@Nullable Proof whole, Map<Integer, Comparison> compared) {
+            int shard, Prover owed, Prover.@Nullable Proof whole, @Nullable Comparison comparison, boolean returned) {
         List<Obligation> open = custody.open(shard);
         List<Prover.Proof> proofs = Stream.concat(
                         open.stream().flatMap(each -> Stream.ofNullable(owed.proofOf(each.id()))),
@@ -181,13 +194,7 @@ public final class ArchiveProofs {
                                 }
                             });
                 })
-                .thenCompose(done -> whole != null || isReleased(shard) || open.isEmpty()
-                        ? completedFuture(whole == null && isAsBeforeAnAct(open, compared.get(shard)))
-                        : hasOutdatedRows(owed.proofOf(open.getLast().id()))
-                                .thenCompose(found ->
-                                        found ? staysOutdated(shard, compared.get(shard)) : completedFuture(false)))
-                .thenCompose(outdated -> {
-                    Comparison comparison = compared.get(shard);
+                .thenCompose(done -> {
                     Long rows = comparison == null ? null : comparison.archive().count();
                     return explained(new OwedRows(
                             shard,
@@ -199,8 +206,9 @@ public final class ArchiveProofs {
                             misread,
                             whole != null
                                     && whole.pick() != null
-                                    && !whole.pick().erased().isEmpty(),
-                            outdated));
+                                    && !whole.pick().erased().isEmpty()
+                                    && Long.valueOf(whole.storedRows()).equals(rows),
+                            returned || (whole == null && isAsBeforeAnAct(open, comparison))));
                 })
                 .thenApply(this::withRepairAdvice)
                 .thenApply(rows -> new Found(
@@ -293,52 +301,41 @@ public final class ArchiveProofs {
                                         && isOutdated(record)));
     }
 
-    /** A shard without a release may gain rows, but not those of its verified keys that an act has taken away. */
-    private CompletableFuture<Boolean> hasOutdatedRows(Prover.@Nullable Proof proof) {
-        if (proof == null) {
-            return completedFuture(false);
-        }
-        if (proof.way() != Prover.Way.UNCHANGED_FILES && isOutdated(proof.by())) {
-            return completedFuture(true);
-        }
-        if (!(proof.by() instanceof Heir left) || !Remainder.isFinal(left) || !ProofRule.compares(job.job(), left)) {
-            return completedFuture(false);
-        }
-        return left.of().stream()
-                .flatMap(id -> Stream.ofNullable(custody.provable(id)))
-                .filter(this::isOutdated)
-                .flatMap(before -> Stream.ofNullable(before.basis()))
-                .flatMap(basis -> Stream.ofNullable(basis.keys()))
-                .findFirst()
-                .map(keys -> new ErasedRows(sides, archive, erasures)
-                        .withKeys(left, keys)
-                        .thenApply(rows -> rows.count() > left.digest().count()))
-                .orElseGet(() -> completedFuture(false));
+    /** Those of these shards without a release that have gained rows which an act has taken away. */
+    private CompletableFuture<Set<Integer>> withReturnedRows(List<Integer> shards, Prover owed, ScannedSums known) {
+        var returned = new ReturnedRows(sides, archive, erasures);
+        Set<Integer> found = new HashSet<>();
+        List<Prover.Proof> latest = shards.stream()
+                .flatMap(shard -> Stream.ofNullable(
+                        owed.proofOf(custody.open(shard).getLast().id())))
+                .toList();
+        return returned.find(shards, readings::own, known)
+                .thenAccept(records -> records.forEach(record -> found.add(record.shard())))
+                .thenCompose(done -> Futures.each(
+                        latest,
+                        proof -> (proof.way() != Prover.Way.UNCHANGED_FILES && isOutdated(proof.by())
+                                        ? completedFuture(true)
+                                        : returned.exceed(proof.by()))
+                                .thenApply(back -> back && found.add(proof.by().shard()))))
+                .thenApply(done -> found);
     }
 
-    /** Rows that are back do no harm if the open erasures will take them again. */
-    private CompletableFuture<Boolean> staysOutdated(int shard, @Nullable Comparison stored) {
-        return stored == null || erasures.all().isEmpty()
-                ? completedFuture(true)
-                : new ErasedRows(sides, archive, erasures)
-                        .pending()
-                        .thenApply(pending -> new TopUpRule(
-                                        custody, job.terms(), job.context().hashKey())
-                                .bases(shard, stored.archive(), Digest.EMPTY, erasures, pending)
-                                .isEmpty());
+    /** A shard without a release may hold any further rows, until an act has changed it. */
+    private boolean needsWhole(int shard) {
+        return custody.isReleased(shard)
+                || recordsOf(shard).stream()
+                        .anyMatch(record -> record.remainder() != null || custody.isOutdated(record));
     }
 
     /** A remainder's last files may be those from before its erasure, and without a release nothing else shows that they are back. */
     private boolean needsItsDigest(Provable record) {
-        return Remainder.isFinal(record) && !isReleased(record.shard()) && ProofRule.compares(job.job(), record);
+        return Remainder.isFinal(record)
+                && !custody.isReleased(record.shard())
+                && ProofRule.compares(job.job(), record);
     }
 
     private boolean isOutdated(Provable record) {
         return new SurplusRule(custody).isOutdated(record);
-    }
-
-    private boolean isReleased(int shard) {
-        return custody.open(shard).stream().anyMatch(each -> each.kind() == Obligation.Kind.RELEASE);
     }
 
     /** The shard's open obligations and their heirs. */

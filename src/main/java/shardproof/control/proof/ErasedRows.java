@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
-import com.google.common.graph.Traverser;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -29,6 +27,7 @@ import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
+import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.Remainder;
 import shardproof.rules.custody.SurplusRule;
@@ -118,7 +117,7 @@ public final class ErasedRows {
         Prover bases = new Prover(
                         obligations.stream()
                                 .filter(this::mayBeBase)
-                                .map(this::ownLine)
+                                .map(owed -> ProofRule.ownLine(custody, owed))
                                 .toList(),
                         open)
                 .accepting(this::mayHaveRemainder);
@@ -228,8 +227,8 @@ public final class ErasedRows {
 
     private CompletableFuture<Optional<Provable>> catchUp(Provable record, ProofTask.Pick pick, SelectedSums selected) {
         Digest rest = restOf(record, selected);
-        Optional<Provable> known =
-                Streams.findLast(ownLine(record).stream().filter(each -> rest.equals(each.digest())));
+        Optional<Provable> known = Streams.findLast(
+                ProofRule.ownLine(custody, record).stream().filter(each -> rest.equals(each.digest())));
         return known.isPresent()
                 ? completedFuture(known)
                 : sums.afterAll(Remainder.of(record), record.shard(), pick)
@@ -300,13 +299,5 @@ public final class ErasedRows {
                 .dropWhile(each -> !each.id().equals(obligation.id()))
                 .skip(1)
                 .noneMatch(later -> later.kind() == Obligation.Kind.RELEASE);
-    }
-
-    /** The record, and those of its heirs that have no other rows. */
-    private List<Provable> ownLine(Provable first) {
-        Traverser<Provable> heirs = Traverser.forGraph(each -> custody.heirsOf(each).stream()
-                .filter(heir -> heir.remainder() != null || heir.hasRowsOf(each))
-                .toList());
-        return ImmutableList.copyOf(heirs.breadthFirst(first));
     }
 }

@@ -2,6 +2,7 @@ package shardproof.control.proof;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
@@ -93,16 +94,20 @@ public final class HeirSearch {
                 .toList();
         var prover = new Prover(Lists.transform(open, custody::lineage), erasures);
         // Only these proofs outlast a withdrawal. A top-up knows its base without a search.
-        var unerased = new Prover(open.stream()
-                .filter(owed -> !erasures.all().isEmpty()
-                        && requireNonNull(shards.get(owed.shard())).topUp() == null)
-                .map(erasures::lineageBefore)
-                .toList());
+        var unerased = new Prover(
+                open.stream()
+                        .filter(owed -> !erasures.all().isEmpty()
+                                && requireNonNull(shards.get(owed.shard())).topUp() == null)
+                        .map(erasures::lineageBefore)
+                        .toList(),
+                OpenErasures.noneOf(custody));
         Map<Integer, Found> found = new HashMap<>();
         return search(prover, shards)
                 .thenCompose(done -> search(unerased, shards))
-                .thenApply(
-                        done -> Multimaps.index(Lists.transform(unerased.proofs(), Prover.Proof::by), Provable::shard))
+                .thenCompose(done -> returned(shards))
+                .thenApply(returned -> Multimaps.index(
+                        Iterables.concat(returned, Lists.transform(unerased.proofs(), Prover.Proof::by)),
+                        Provable::shard))
                 .thenCompose(whole -> Futures.each(
                         shards.entrySet(),
                         each -> withOutlyingReleases(
@@ -111,8 +116,25 @@ public final class HeirSearch {
                 .thenApply(done -> found);
     }
 
+    /** A whole export that holds such a record is outdated with it, whatever else it proves. */
+    private CompletableFuture<List<Provable>> returned(Map<Integer, EqualSides> shards) {
+        return new ReturnedRows(sides, archive, OpenErasures.noneOf(custody))
+                .find(
+                        Maps.filterValues(shards, equal -> equal.topUp() == null)
+                                .keySet(),
+                        this::readings,
+                        sumsOf(shards))
+                .thenApply(records -> records.stream()
+                        .filter(record -> custody.provable(record.id()) != null)
+                        .toList());
+    }
+
+    private ScannedSums sumsOf(Map<Integer, EqualSides> shards) {
+        return new ScannedSums(state, readings, Maps.transformValues(shards, EqualSides::comparison));
+    }
+
     private CompletableFuture<Void> search(Prover prover, Map<Integer, EqualSides> shards) {
-        var known = new ScannedSums(state, readings, Maps.transformValues(shards, EqualSides::comparison));
+        ScannedSums known = sumsOf(shards);
         var sources = new ScannedFiles(sides, Maps.transformValues(shards, EqualSides::source));
         var archived = ScannedFiles.ofArchive(sides, archive);
         Function<Provable, EqualSides> sidesOf = record -> requireNonNull(shards.get(record.shard()));
@@ -215,7 +237,8 @@ public final class HeirSearch {
 
     private boolean isBase(Provable record, @Nullable TopUp topUp) {
         return topUp != null
-                && ProofRule.gives(record, state.terms(), state.context().hashKey(), topUp.base());
+                && (ProofRule.gives(record, state.terms(), state.context().hashKey(), topUp.base())
+                        || (topUp.holds() != null && topUp.holds().equals(record.digest())));
     }
 
     /** The files' fingerprints tell that much even if the release's manifest is lost. */

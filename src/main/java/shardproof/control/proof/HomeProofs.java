@@ -179,7 +179,7 @@ public final class HomeProofs {
                             && here.pages().isEmpty();
                     Map<String, String> pin = home.place() == null ? Map.of() : Map.of(home.folder(), home.place());
                     var files = new ListedFiles(session, layout, new PlaceRule(layout, pin).of(FileRole.ARCHIVE), here);
-                    var prover = new Prover(records, OpenErasures.of(custodyOf(group.getFirst())));
+                    var prover = new Prover(records, OpenErasures.of(custodyOf(group.getFirst()))).allowingUnbegun();
                     return prover.byUnchangedFiles(files, record -> byVersions && !doubted.contains(record.id()))
                             .thenCompose(done ->
                                     prover.byReading(files, Prover.Picks.BOTH, new Readings(layout)::own, Map.of()))

@@ -1,6 +1,7 @@
 package shardproof.control.proof;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
@@ -9,9 +10,11 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -27,8 +30,11 @@ import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Provable;
+import shardproof.rules.custody.Remainder;
+import shardproof.rules.custody.SurplusRule;
 import shardproof.task.ProofSums;
 import shardproof.task.ProofTask;
+import shardproof.task.SelectedSums;
 import shardproof.task.StoredSelector;
 
 /**
@@ -38,7 +44,8 @@ import shardproof.task.StoredSelector;
 final class Prover {
     private final Map<String, Search> searches = new LinkedHashMap<>();
     private final OpenErasures erasures;
-    private Predicate<Provable> accepted = _ -> true;
+    private Predicate<Provable> accepted;
+    private boolean allowsUnbegun;
     private Map<ProofTask.Pick, ProofSums> scanned = Map.of();
 
     /**
@@ -48,15 +55,23 @@ final class Prover {
      * @param pages list the files that hold the rows, if they were read for this proof
      * @param meanings those under which the rows gave the digest; null if it was not made again
      * @param pick the one that gave the digest; null if that was at hand as it is, or was not made again
+     * @param storedRows how many rows the pick has, before any erasure is applied
      */
     record Proof(
             Provable by,
             Way way,
             List<Page> pages,
             @Nullable Meanings meanings,
-            ProofTask.@Nullable Pick pick) {
+            ProofTask.@Nullable Pick pick,
+            long storedRows) {
         Proof(Provable by, Way way, List<Page> pages, @Nullable Meanings meanings) {
-            this(by, way, pages, meanings, null);
+            this(
+                    by,
+                    way,
+                    pages,
+                    meanings,
+                    null,
+                    requireNonNullElse(by.digest(), Digest.EMPTY).count());
         }
     }
 
@@ -87,6 +102,9 @@ final class Prover {
         /** How many rows lie in a scope. No reading changes that number. */
         final Map<List<?>, Long> counts = new HashMap<>();
 
+        /** The ids of the erasures whose selectors a read has missed. */
+        final Set<String> lost = new HashSet<>();
+
         @Nullable
         Proof proof;
 
@@ -96,6 +114,7 @@ final class Prover {
 
         void learn(ProofTask.Pick pick, ProofSums found) {
             sums.put(pick, found);
+            lost.addAll(found.erased().lost());
             // Under other settings than their own, files may give no rows at all.
             if (pick.takesAll() && !pick.reading().ownSettings()) {
                 counts.putIfAbsent(
@@ -108,17 +127,11 @@ final class Prover {
         Attempt advance() {
             for (; proof == null && !attempts.isEmpty(); attempts.removeFirst()) {
                 Attempt next = attempts.getFirst();
-                Digest wanted = requireNonNull(next.record().digest());
                 ProofSums found = sums.get(next.pick());
-                if (found == null && mayGive(next.pick(), wanted)) {
+                if (found == null && mayGive(next)) {
                     return next;
                 }
-                if (found != null
-                        && found.give(next.record().shard(), wanted)
-                        && erasures.allow(
-                                next.record(),
-                                found.erased().changeOf(next.record().shard()).by(),
-                                found.erased().lost())) {
+                if (found != null && gives(found, next.record())) {
                     proof = new Proof(
                             next.record(),
                             scanned.containsKey(next.pick().erasing(List.of()))
@@ -127,15 +140,31 @@ final class Prover {
                                     : Way.READ,
                             found.pages(),
                             next.pick().reading().meanings(),
-                            next.pick());
+                            next.pick(),
+                            found.storedIn(next.record().shard()));
                 }
             }
             return null;
         }
 
-        private boolean mayGive(ProofTask.Pick pick, Digest wanted) {
-            Long all = counts.get(scopeOf(pick));
-            return all == null || (pick.takesAll() ? all == wanted.count() : all > wanted.count());
+        private boolean gives(ProofSums found, Provable record) {
+            SelectedSums erased = found.erased();
+            return digestsOf(record).anyMatch(wanted -> found.give(record.shard(), wanted))
+                    && erasures.allow(record, erased.changeOf(record.shard()).by(), erased.lost());
+        }
+
+        private boolean mayGive(Attempt attempt) {
+            Long all = counts.get(scopeOf(attempt.pick()));
+            return all == null
+                    || digestsOf(attempt.record())
+                            .anyMatch(
+                                    wanted -> attempt.pick().takesAll() ? all == wanted.count() : all > wanted.count());
+        }
+
+        private Stream<Digest> digestsOf(Provable record) {
+            return Remainder.of(record)
+                    .leftByAnyOf(allowsUnbegun ? lost : Set.of())
+                    .map(requireNonNull(record.digest())::plus);
         }
 
         private static List<?> scopeOf(ProofTask.Pick pick) {
@@ -144,20 +173,32 @@ final class Prover {
         }
     }
 
-    /** Each lineage begins with the record that is looked for, and goes on with those that can stand in for it. */
-    Prover(Collection<List<Provable>> lineages) {
-        this(lineages, OpenErasures.NONE);
-    }
-
-    /** The same, where each pick from an archive is also tried as these erasures would leave it. */
+    /**
+     * Each lineage begins with the record that is looked for, and goes on with those that can stand in for it. Each pick from an
+     * archive is also tried as the erasures would leave it.
+     */
     Prover(Collection<List<Provable>> lineages, OpenErasures erasures) {
         this.erasures = erasures;
+        accepted = new SurplusRule(erasures.custody())::proves;
         lineages.forEach(lineage -> searches.put(lineage.getFirst().id(), new Search(lineage)));
     }
 
-    /** Lets no other records give a proof by their digests. */
+    /** One that looks for outdated rows, and so proves no obligation. */
+    static Prover ofReturns(Collection<List<Provable>> outdated, OpenErasures erasures) {
+        var prover = new Prover(outdated, erasures);
+        prover.accepted = _ -> true;
+        return prover;
+    }
+
+    /** Lets no other records give a proof. */
     Prover accepting(Predicate<Provable> records) {
-        accepted = records;
+        accepted = accepted.and(records);
+        return this;
+    }
+
+    /** Also finds a remainder beside all rows of an erasure whose selector is lost. Nothing can be subtracted from such a pick. */
+    Prover allowingUnbegun() {
+        allowsUnbegun = true;
         return this;
     }
 

@@ -3,7 +3,6 @@ package shardproof.control.proof;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +13,6 @@ import shardproof.control.scans.Meter;
 import shardproof.control.scans.ScanStage;
 import shardproof.control.tasks.ManifestInspector;
 import shardproof.control.tasks.Session;
-import shardproof.job.ShardRule;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Digest;
 import shardproof.rules.Judge;
@@ -25,7 +23,6 @@ import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.task.Result;
 import shardproof.task.SelectedSums;
-import shardproof.workstore.EvidenceStore;
 
 /**
  * A job's archive as one listing has found it, with the erasures that were open then.
@@ -98,14 +95,6 @@ public record ScannedArchive(ScanStage sides, ScanStage.Archive archive, OpenEra
 
     public Session session() {
         return sides.session();
-    }
-
-    /** The job's shard rule. It may reach the work store. */
-    public ShardRule rule() throws IOException {
-        Session session = session();
-        String map = session.job.mapSha256();
-        var evidence = new EvidenceStore(session.environment.store(), session.environment.workFolder());
-        return ShardRule.of(session.job, map == null ? null : evidence.get(map));
     }
 
     public JobState job() {

@@ -11,6 +11,7 @@ import shardproof.reconcile.Digest;
 import shardproof.rules.Placing;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Provable;
 import shardproof.task.ProofTask;
@@ -24,7 +25,7 @@ public final class SourceProofs {
         Job job = sides.session().job;
         Custody custody = sides.listing().state().custody();
         List<Obligation> open = custody.open(shard);
-        var prover = new Prover(open.stream().map(custody::lineage).toList());
+        var prover = new Prover(open.stream().map(custody::lineage).toList(), OpenErasures.noneOf(custody));
         var files = new ScannedFiles(sides, Map.of(shard, source));
         var readings = new Readings(job);
         return prover.byUnchangedFiles(

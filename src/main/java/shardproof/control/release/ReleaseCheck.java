@@ -152,6 +152,7 @@ public final class ReleaseCheck {
     }
 
     private CompletableFuture<?> beforeListing() {
+        new OutdatedStep(candidates).inspect();
         return CompletableFuture.allOf(
                 manifests.inspect(),
                 storage.inspect(),

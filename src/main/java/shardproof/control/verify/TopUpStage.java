@@ -12,6 +12,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import shardproof.control.proof.BaseSearch;
 import shardproof.control.proof.ErasedRows;
 import shardproof.control.runtime.Futures;
 import shardproof.control.scans.ScanStage;
@@ -27,13 +29,12 @@ import shardproof.rules.Release;
 import shardproof.rules.RemainingSource;
 import shardproof.rules.Rereading;
 import shardproof.rules.TopUp;
-import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.Provable;
-import shardproof.rules.custody.Remainder;
 import shardproof.rules.custody.TopUpRule;
 import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
+import shardproof.task.SelectedSums;
 
 /** Gathers the facts for the {@link TopUpRule}, for the shards that owe rows and whose sides differ. */
 final class TopUpStage {
@@ -53,24 +54,29 @@ final class TopUpStage {
     private final OpenErasures erasures;
     private final Supplier<ErasedRows> erasedRows;
 
-    /** A shard with later rows, and the records that make up the rest of the archive, if any do. */
-    private record Candidate(ShardComparison found, CompareResult.Later later, List<Provable> bases) {
+    /**
+     * A shard with later rows.
+     *
+     * @param parts null unless some record makes up the rest of the archive
+     * @param uniqueKeys whether a verdict has shown that no key repeats in that rest
+     */
+    private record Candidate(
+            ShardComparison found,
+            CompareResult.Later later,
+            @Nullable TopUp parts,
+            boolean uniqueKeys) {
         boolean fits() {
-            return !bases.isEmpty();
+            return parts != null;
         }
 
         TopUp topUp() {
-            Digest base = requireNonNull(bases.getFirst().digest());
-            Digest erased = found.facts().comparison().archive().minus(base).minus(later.rows());
-            return new TopUp(base, later.rows(), erased.equals(Digest.EMPTY) ? null : erased);
+            return requireNonNull(parts);
         }
 
         /** Rows that an open erasure has yet to take are in no base, so any of their keys may repeat. */
         boolean namesKeys() {
             return !fits()
-                    || (TopUpRule.hasUniqueKeys(bases)
-                            && topUp().erased() == null
-                            && later.rows().count() <= MOST_NAMED_KEYS);
+                    || (uniqueKeys && topUp().erased() == null && later.rows().count() <= MOST_NAMED_KEYS);
         }
 
         /** How many keys are looked up in the archive. */
@@ -126,32 +132,23 @@ final class TopUpStage {
             if (contradicted
                     || !TopUpRule.hasNews(
                             job.shard(found.shard()), found.basis().source(), later.rows())) {
-                return completedFuture(new Candidate(found, later, List.of()));
+                return completedFuture(new Candidate(found, later, null, false));
             }
             // The later rows are compared as they are stored, or a redaction could hide an altered one.
-            return erasedRows
-                    .get()
-                    .pendingBeside(later.keys())
-                    .thenApply(erased -> rule.bases(found.shard(), compared.archive(), later.rows(), erasures, erased))
-                    .thenCompose(bases -> bases.isEmpty()
-                            ? withinAccepted(found.shard(), compared.archive(), later)
-                            : completedFuture(bases))
-                    .thenApply(bases -> new Candidate(found, later, bases));
+            return erasedRows.get().pendingBeside(later.keys()).thenCompose(erased -> fit(found, later, erased));
         });
     }
 
-    /** Where an acceptance has taken the later rows in, the base is the rest of its rows. The archive must show that they are there. */
-    private CompletableFuture<List<Provable>> withinAccepted(int shard, Digest archive, CompareResult.Later later) {
-        Provable whole = rule.adopting(shard, archive).orElse(null);
-        return whole == null
-                ? completedFuture(List.of())
-                : erasedRows
-                        .get()
-                        .withKeys(whole, later.keys())
-                        .thenApply(stored -> stored.equals(later.rows())
-                                ? List.of(Heir.remainder(
-                                        whole.id(), whole, archive.minus(stored), whole.home(), Remainder.NONE))
-                                : List.of());
+    private CompletableFuture<Candidate> fit(ShardComparison found, CompareResult.Later later, SelectedSums erased) {
+        Digest archive = found.facts().comparison().archive();
+        List<Provable> bases = rule.bases(found.shard(), archive, later.rows(), erasures, erased);
+        if (bases.isEmpty()) {
+            return new BaseSearch(sides, stage.archive().join(), erasures, found.shard(), later)
+                    .find(archive, erased)
+                    .thenApply(parts -> new Candidate(found, later, parts.orElse(null), false));
+        }
+        TopUp parts = TopUp.within(archive, requireNonNull(bases.getFirst().digest()), later.rows(), null);
+        return completedFuture(new Candidate(found, later, parts, TopUpRule.hasUniqueKeys(bases)));
     }
 
     private CompletableFuture<CompareResult.Later> later(ShardComparison found) {

@@ -169,6 +169,15 @@ public final class AuditRule {
                         + ActAdvice.retire(release.id()));
     }
 
+    /** Another job or a later act may owe the rows that are back, and only a new erasure looks at all of those. */
+    public static Refusal asBeforeAnErase(int shard) {
+        return new Refusal(
+                Code.RELEASED_ROWS_DIFFER,
+                "the archive holds the rows from before an erase, and another obligation may owe them by now."
+                        + " Put back any row that has come since, run " + ActAdvice.accept(List.of(shard))
+                        + ", and announce a new erasure before you delete them again");
+    }
+
     /** The refusal for a shard of which the ledger may have lost an obligation, or never had its digest. */
     public static Refusal blank(Obligation blank) {
         return new Refusal(
@@ -194,17 +203,13 @@ public final class AuditRule {
     }
 
     private static String difference(OwedRows rows) {
-        if (rows.outdated() && rows.isReleased()) {
-            return "the archive holds exactly the rows from before an erase. If erased rows have come back, delete them again;"
-                    + " if lost rows were restored, keep them and run " + ActAdvice.accept(List.of(rows.shard()));
+        if (rows.outdated()) {
+            return asBeforeAnErase(rows.shard()).reason();
         }
         Obligation lost = rows.lostRelease();
         String finding = lost != null
                 ? "the archive no longer holds exactly the released rows of the obligation " + lost.id()
-                : rows.outdated()
-                        ? "the archive holds the rows from before an erase, so delete them again or accept them with "
-                                + ActAdvice.accept(List.of(rows.shard()))
-                        : "the archive holds all released rows, but also rows or values that no verdict covers";
+                : "the archive holds all released rows, but also rows or values that no verdict covers";
         return finding + ": "
                 + (rows.changedFiles().isEmpty() ? NO_FILE_CHANGED : rows.changedFiles() + KEEP_LATER_ROWS);
     }

@@ -397,6 +397,11 @@ public final class Custody {
         return select(byShard.get(shard), Custody::owesRows);
     }
 
+    /** Whether the shard has an open release. */
+    public boolean isReleased(int shard) {
+        return open(shard).stream().anyMatch(each -> each.kind() == Obligation.Kind.RELEASE);
+    }
+
     public @Nullable Obligation blank(int shard) {
         return byShard.get(shard).stream()
                 .filter(Obligation::isBlank)
@@ -555,9 +560,7 @@ public final class Custody {
     /** The erasure's remainders stand for good, and those that they supersede go. */
     public Custody closing(String erasure) {
         Erasure open = erasure(erasure);
-        return open == null
-                ? this
-                : outdating(open.outdates()).ending(erasure, RemainderRule.afterClosing(stored.heirs, erasure));
+        return open == null ? this : outdating(open.outdates()).ending(erasure, RemainderRule.afterClosing(this, open));
     }
 
     /** Takes those of the tallies, given by their rows, that are its own records'. */

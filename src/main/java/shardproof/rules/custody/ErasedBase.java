@@ -1,5 +1,7 @@
 package shardproof.rules.custody;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
@@ -37,7 +39,7 @@ public record ErasedBase(Provable record, Digest compared, Remainder resting, Se
                 .filter(base -> base.shard() == record.shard() && restsOnAny(base))
                 .filter(base -> topUp == null
                         ? base.isReadAs(record.terms(), record.hashKey())
-                        : base.digest().equals(topUp.base()))
+                        : base.digest().equals(requireNonNullElse(topUp.holds(), topUp.base())))
                 .filter(base ->
                         base.hasRowsOf(record) || custody.heirsOf(base).stream().anyMatch(record::hasRowsOf))
                 .toList();

@@ -4,21 +4,12 @@ import com.google.common.collect.Sets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
-import shardproof.job.Job;
-import shardproof.job.RangeBounds;
-import shardproof.job.Selection;
 import shardproof.job.Selector;
-import shardproof.job.ShardRule;
 import shardproof.reconcile.Digest;
-import shardproof.row.Column;
-import shardproof.row.Values;
-import shardproof.rules.Placing;
-import shardproof.rules.Terms;
 
 /** When an erasure is refused, and which obligations it concerns. */
 public final class ErasureRule {
@@ -35,35 +26,13 @@ public final class ErasureRule {
                 : null;
     }
 
-    /**
-     * Whether an obligation's scope admits a selected row.
-     *
-     * @param rule the one of its terms; null if that is not known
-     */
-    public static boolean mayHold(Obligation owed, Selector selector, @Nullable ShardRule rule) {
-        Terms terms = owed.terms();
-        Selection selection = selector.selection();
-        Selection.Value before = selection.before();
-        for (Column column : terms.columns()) {
-            Predicate<String> same = name -> selector.isReadAs(name, owed.home().settings(), column);
-            Predicate<byte[]> admitted = admitted(owed, column, rule);
-            if (selection.columns().stream()
-                    .filter(same)
-                    .anyMatch(name -> selection
-                            .valuesOf(name)
-                            .map(value -> value.encoded(column.type()))
-                            .noneMatch(admitted))) {
-                return false;
-            }
-            RangeBounds range = rangeOver(terms, column);
-            if (before != null
-                    && same.test(before.column())
-                    && range.from() != null
-                    && RangeBounds.compare(before.encoded(column.type()), 0, range.from()) <= 0) {
-                return false;
-            }
-        }
-        return true;
+    /** What another act takes cannot be told from what this erasure does, so no digest would pass the archive once both are carried out. */
+    public static Refusal withoutValues(String id) {
+        return new Refusal(
+                Code.ERASURE_OPEN,
+                "the erasure " + id + " is still open in the same shard, and the work store lacks its values."
+                        + " First run that erase again, or carry it out and audit, or run "
+                        + ActAdvice.withdraw(List.of(id)));
     }
 
     /** The ids of the records that need the same remainder, since they have the same rows whichever erasure is withdrawn. */
@@ -164,25 +133,6 @@ public final class ErasureRule {
                 "no audit has counted the tenants of " + ObligationText.describe(owed)
                         + ". Put the rows back and audit, or accept the whole shard as it is with "
                         + ActAdvice.accept(List.of(owed.shard())));
-    }
-
-    private static Predicate<byte[]> admitted(Obligation owed, Column column, @Nullable ShardRule rule) {
-        Placing placing = owed.terms().placing();
-        RangeBounds range = rangeOver(owed.terms(), column);
-        boolean places = placing != null && placing.column().equals(column.name());
-        return value -> range.contains(value, 0)
-                && (rule == null || !places || rule.shardOf(value, 0, value.length) == owed.shard());
-    }
-
-    /** Without bounds, unless this is the range's column. */
-    private static RangeBounds rangeOver(Terms terms, Column column) {
-        Job.Range range = terms.range();
-        return range == null || !range.column().equals(column.name())
-                ? new RangeBounds(0, null, null)
-                : new RangeBounds(
-                        0,
-                        range.from() == null ? null : Values.parse(column.type(), range.from()),
-                        range.before() == null ? null : Values.parse(column.type(), range.before()));
     }
 
     private static boolean redactsWhatSelects(Selector redacting, Selector selecting) {

@@ -21,6 +21,11 @@ public record OpenErasures(List<Erasure> all, Custody custody) {
         return new OpenErasures(custody.erasures(), custody);
     }
 
+    /** For a search that applies none. */
+    public static OpenErasures noneOf(Custody custody) {
+        return new OpenErasures(List.of(), custody);
+    }
+
     public List<StoredSelector> selectors() {
         return all.stream().map(Erasure::selector).toList();
     }
@@ -51,6 +56,11 @@ public record OpenErasures(List<Erasure> all, Custody custody) {
                 && Iterables.any(remainders.breadthFirst(record), heir -> RemainderRule.restsOn(heir, erasure));
     }
 
+    /** The same for any of these erasures whose selector is not {@code lost}. */
+    public boolean precedesAny(Provable record, Set<String> lost) {
+        return all.stream().map(Erasure::id).anyMatch(id -> !lost.contains(id) && precedes(record, id));
+    }
+
     /** The part of a record's lineage that rests on none of these erasures. */
     public List<Provable> lineageBefore(Provable first) {
         Traverser<Provable> heirs = Traverser.forGraph(each -> Iterables.filter(
@@ -58,10 +68,22 @@ public record OpenErasures(List<Erasure> all, Custody custody) {
         return ImmutableList.copyOf(heirs.breadthFirst(first));
     }
 
+    /** Whether the record is known to lack the owed rows that the erasure takes. */
+    public boolean isLeftBy(Provable record, String erasure) {
+        return restsOn(record, erasure) && !precedes(record, erasure);
+    }
+
     private boolean restsOn(Provable record, String erasure) {
-        List<Heir> remainders = custody.heirs().stream()
-                .filter(heir -> heir.shard() == record.shard() && RemainderRule.restsOn(heir, erasure))
+        return custody.lineage(remaindersOf(erasure, record.shard())).stream().anyMatch(record::hasRowsOf);
+    }
+
+    public boolean concerns(String erasure, int shard) {
+        return !remaindersOf(erasure, shard).isEmpty();
+    }
+
+    private List<Heir> remaindersOf(String erasure, int shard) {
+        return custody.heirs().stream()
+                .filter(heir -> heir.shard() == shard && RemainderRule.restsOn(heir, erasure))
                 .toList();
-        return custody.lineage(remainders).stream().anyMatch(record::hasRowsOf);
     }
 }

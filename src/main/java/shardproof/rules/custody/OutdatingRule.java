@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,14 +17,6 @@ import java.util.stream.Stream;
  */
 public final class OutdatingRule {
     private OutdatingRule() {}
-
-    /**
-     * What an acceptance records.
-     *
-     * @param remainders each stands in directly for all obligations that it proves
-     * @param outdated the ids of those obligations and of their earlier heirs
-     */
-    public record Accepted(List<Heir> remainders, Set<String> outdated) {}
 
     /**
      * The ids of the records that may have rows of an erasure, in the shards that it has changed.
@@ -54,30 +44,22 @@ public final class OutdatingRule {
                         record.digest() != null && !examined.contains(record.rowsId()) && !custody.isOutdated(record)));
     }
 
-    /** If a withdrawal drops one of the remainders later, its shard has to be accepted again. */
-    public static Accepted byAcceptance(Custody custody, List<Heir> remainders) {
-        Set<String> covered = new HashSet<>();
-        List<Heir> widened = new ArrayList<>();
-        for (Heir heir : remainders) {
-            Set<String> proved = obligationsProvedBy(custody, heir);
-            covered.addAll(proved);
-            widened.add(heir.alsoOf(proved));
-        }
+    /** The ids of the obligations for which an acceptance's records stand in directly, and of their earlier heirs. */
+    public static Set<String> byAcceptance(Custody custody, List<Heir> accepted) {
+        Set<String> covered =
+                accepted.stream().flatMap(heir -> heir.of().stream()).collect(Collectors.toSet());
         Map<Boolean, List<Obligation>> open =
                 custody.open().stream().collect(Collectors.partitioningBy(owed -> covered.contains(owed.id())));
         Set<String> spared = idsOf(custody.lineage(requireNonNull(open.get(false))).stream());
-        return new Accepted(
-                widened,
-                idsOf(custody.lineage(requireNonNull(open.get(true))).stream()
-                        .filter(record -> record.digest() != null && !spared.contains(record.id()))));
+        return idsOf(custody.lineage(requireNonNull(open.get(true))).stream()
+                .filter(record -> record.digest() != null && !spared.contains(record.id())));
     }
 
     /** A verdict that holds only a remainder of an open erasure proves nothing once that is withdrawn, so it leads no further. */
-    private static Set<String> obligationsProvedBy(Custody custody, Heir remainder) {
-        Set<String> resting = Remainder.of(remainder).erasures();
+    public static Set<String> obligationsProvedBy(Custody custody, Heir remainder) {
         Traverser<Provable> upwards = Traverser.forGraph(record -> parentsOf(custody, record)
-                .filter(parent -> (record.remainder() == null ? Set.<String>of() : resting)
-                        .containsAll(Remainder.of(parent).erasures()))
+                .filter(parent -> record.remainder() != null
+                        || Remainder.of(parent).erasures().isEmpty())
                 .flatMap(parent -> Stream.concat(
                         Stream.of(parent),
                         custody.lineage(custody.open(parent.shard())).stream()

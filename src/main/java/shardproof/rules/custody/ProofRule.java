@@ -1,6 +1,8 @@
 package shardproof.rules.custody;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
+import com.google.common.graph.Traverser;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -38,6 +40,14 @@ public final class ProofRule {
                 && record.hashKey().equals(hashKey)
                 && record.terms().slots().equals(terms.slots())
                 && terms.columns().containsAll(record.terms().columns());
+    }
+
+    /** The record, and those of its heirs to which no verdict has added rows. */
+    public static List<Provable> ownLine(Custody custody, Provable first) {
+        Traverser<Provable> heirs = Traverser.forGraph(each -> custody.heirsOf(each).stream()
+                .filter(heir -> heir.remainder() != null || heir.hasRowsOf(each))
+                .toList());
+        return ImmutableList.copyOf(heirs.breadthFirst(first));
     }
 
     /** Those of a lineage whose last files are worth a look, the likeliest first. */

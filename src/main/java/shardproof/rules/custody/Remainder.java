@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.reconcile.Digest;
 import shardproof.rules.TopUp;
@@ -37,6 +38,8 @@ public record Remainder(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Shared> shared) {
     /** That of rows which are taken as they are. */
     public static final Remainder NONE = new Remainder(Set.of(), Map.of(), false, List.of());
+
+    private static final int MOST_COMBINED = 8;
 
     public Remainder {
         erasures = ImmutableSortedSet.copyOf(erasures);
@@ -91,6 +94,13 @@ public record Remainder(
     /** What comes back if all of these are withdrawn; null if that is not known. */
     public @Nullable Digest takenBy(Set<String> withdrawn) {
         return taken.keySet().containsAll(withdrawn) ? within(parts(), withdrawn) : null;
+    }
+
+    /** What may still be there if each of these erasures is either finished or not begun. Of very many, only all or none count. */
+    public Stream<Digest> leftByAnyOf(Set<String> unbegun) {
+        Set<String> own = Sets.intersection(taken.keySet(), unbegun);
+        return (own.size() <= MOST_COMBINED ? Sets.powerSet(own).stream() : Stream.of(Set.<String>of(), own))
+                .map(some -> within(parts(), some));
     }
 
     /** After one more erasure has subtracted {@code rows}. */

@@ -20,11 +20,25 @@ import shardproof.reconcile.Digest;
 final class RemainderRule {
     private RemainderRule() {}
 
-    static List<Heir> afterClosing(List<Heir> heirs, String erasure) {
-        return heirs.stream()
-                .map(heir ->
-                        restsOn(heir, erasure) ? heir.with(Remainder.of(heir).closing(erasure)) : heir)
+    static List<Heir> afterClosing(Custody custody, Erasure erasure) {
+        return custody.heirs().stream()
+                .map(heir -> restsOn(heir, erasure.id())
+                        ? heir.following(formerOf(custody, heir, erasure))
+                                .with(Remainder.of(heir).closing(erasure.id()))
+                        : heir)
                 .toList();
+    }
+
+    /** What was owed until now, where the shard may gain rows. An erasure that closed before format 10 has outdated nothing. */
+    private static List<Digest> formerOf(Custody custody, Heir heir, Erasure erasure) {
+        Remainder resting = Remainder.of(heir);
+        Digest taken = resting.takenBy(resting.erasures());
+        return taken == null
+                        || erasure.outdates().isEmpty()
+                        || custody.isReleased(heir.shard())
+                        || taken.equals(resting.takenBy(Sets.difference(resting.erasures(), Set.of(erasure.id()))))
+                ? List.of()
+                : List.of(heir.digest().plus(taken));
     }
 
     /**

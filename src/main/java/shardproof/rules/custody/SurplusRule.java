@@ -15,8 +15,8 @@ import shardproof.reconcile.Digest;
 import shardproof.rules.TopUp;
 
 /**
- * Which records say what a shard may hold. One that an act has outdated, or with rows that nothing has compared, still proves
- * that no row is lost. But it excuses no surplus row, so it is no base of a top-up and gets no further remainder.
+ * Which records say what a shard may hold. One that an act has outdated, or with rows that nothing has compared, excuses no
+ * surplus row. So it is no base of a top-up, and gets no further remainder.
  */
 public record SurplusRule(Custody custody) {
     /** Whether the record's shard may hold all of its rows. */
@@ -36,14 +36,44 @@ public record SurplusRule(Custody custody) {
                 .allMatch(base -> isTopUpWithoutRows(base) || hasUncomparedRows(base));
     }
 
-    /** Whether an act has put other rows in the place of the record's, and no act has admitted them since. A verdict cannot, since an export that was kept equals a backup with the erased rows. */
+    /** Whether a proof of the record shows that no row is lost. An erasure only takes rows, but an acceptance may have added some. */
+    public boolean proves(Provable record) {
+        return !isReplacedForGood(record)
+                || custody.lineage(custody.open(record.shard())).stream().noneMatch(TopUpRule::mayBeAccepted)
+                || !isOutdated(record);
+    }
+
+    /** Whether the record is outdated, and has rows that are owed no more. They do not belong among late rows either. */
+    public boolean hasErasedRows(Provable record) {
+        return (hasLostRows(record) || holdsSuperseded(record))
+                && isOutdated(record)
+                && withHeld(List.of(record)).anyMatch(this::hasLostRows);
+    }
+
+    /** Whether an act has put other rows in the place of the record's, and neither an act nor a new top-up has admitted them since. */
     public boolean isOutdated(Provable record) {
         List<Provable> same = Stream.concat(Stream.of(record), recordsWith(record.shard(), record.digest()))
                 .toList();
-        if (same.stream().anyMatch(each -> each.remainder() != null && !isReplaced(each))) {
+        if (same.stream().anyMatch(each -> (isOfAnAct(each) || isNewTopUp(each, same)) && !isReplaced(each))) {
             return false;
         }
         return same.stream().allMatch(this::isReplaced) || same.stream().anyMatch(this::isReplacedForGood);
+    }
+
+    private static boolean isOfAnAct(Provable record) {
+        return record instanceof Heir && record.basis() == null;
+    }
+
+    /** An export that was kept equals a backup with the erased rows, so it admits nothing. */
+    private boolean isNewTopUp(Provable record, List<Provable> same) {
+        TopUp topUp = TopUpRule.partsOf(record);
+        return topUp != null
+                && topUp.erased() == null
+                && topUp.later().count() > 0
+                && same.stream()
+                        .filter(this::isReplaced)
+                        .flatMap(each -> Stream.ofNullable(each.basis()))
+                        .noneMatch(basis -> basis.source().exportedRows().equals(topUp.later()));
     }
 
     /** A verdict during an open erasure is replaced only by what a withdrawal would make of it, and may still pass the gate. */
@@ -60,8 +90,11 @@ public record SurplusRule(Custody custody) {
 
     /** Whether a verdict holds, by itself or through earlier ones, all rows of a record from which an act has taken some. */
     private boolean holdsSuperseded(Provable record) {
-        Traverser<Provable> held = Traverser.forGraph(this::heldBy);
-        return Streams.stream(held.breadthFirst(heldBy(record))).anyMatch(each -> hasLostRows(each, record));
+        return withHeld(heldBy(record)).anyMatch(each -> hasLostRows(each) || hasChangedSince(each, record));
+    }
+
+    private Stream<Provable> withHeld(List<Provable> records) {
+        return Streams.stream(Traverser.<Provable>forGraph(this::heldBy).breadthFirst(records));
     }
 
     private List<Provable> heldBy(Provable record) {
@@ -72,13 +105,26 @@ public record SurplusRule(Custody custody) {
                 : List.of();
     }
 
-    /** An acceptance may only have added rows, so it counts only if it came after the verdict. */
-    private boolean hasLostRows(Provable held, Provable verdict) {
-        List<Heir> heirs = custody.heirsOf(held);
-        return Stream.concat(
-                        heirs.stream().filter(heir -> !TopUpRule.wasAccepted(heir)),
-                        heirs.stream().dropWhile(heir -> !heir.id().equals(verdict.id())))
-                .anyMatch(heir -> Remainder.isFinal(heir) && !heir.digest().equals(held.digest()));
+    /** An acceptance with more rows may only have added some. */
+    private boolean hasLostRows(Provable record) {
+        Digest rows = record.digest();
+        return custody.heirsOf(record).stream()
+                .filter(heir -> changes(heir, record))
+                .anyMatch(heir -> !TopUpRule.wasAccepted(heir)
+                        || (rows != null
+                                && rows.count()
+                                        >= heir.digest().count()
+                                                + (heir.isReadAs(record.terms(), record.hashKey()) ? 0 : 1)));
+    }
+
+    private boolean hasChangedSince(Provable held, Provable verdict) {
+        return custody.heirsOf(held).stream()
+                .dropWhile(heir -> !heir.id().equals(verdict.id()))
+                .anyMatch(heir -> changes(heir, held));
+    }
+
+    private static boolean changes(Heir heir, Provable record) {
+        return Remainder.isFinal(heir) && !heir.digest().equals(record.digest());
     }
 
     /** Whether a remainder has other rows than the record, and would even if all open erasures were withdrawn. */

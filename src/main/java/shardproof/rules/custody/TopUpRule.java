@@ -2,7 +2,6 @@ package shardproof.rules.custody;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.reconcile.Digest;
@@ -64,11 +63,11 @@ public record TopUpRule(Custody custody, Terms terms, String hashKey) {
         return remainders.isEmpty() ? bases(shard, archive, later) : remainders;
     }
 
-    /** The record that has all of the archive's rows, if it may have taken in later rows before any verdict compared them. */
-    public Optional<Provable> adopting(int shard, Digest archive) {
-        return bases(shard, archive, Digest.EMPTY).stream()
-                .filter(TopUpRule::wasAccepted)
-                .findFirst();
+    /** Whether an act has made the record from rows that no verdict may have compared. */
+    public static boolean mayBeAccepted(Provable record) {
+        return record instanceof Heir
+                && record.basis() == null
+                && !Remainder.of(record).uniqueKeys();
     }
 
     /** Whether the record stems from rows that {@code erase --gone} has taken as they were. */
