@@ -8,6 +8,6 @@
 
 **Fix.** The gate also tests an obligation anew once it has become unproved, or its job's archive is in doubt, and looks for such news last of all. I did not key this by the number of doubts: with a waiver, the gate's own read of the bad file would raise it for ever. Nor does the fence cover it, since an audit whose entry is still on its way has told nobody yet. A loss that nobody has seen remains possible between any proof and the deletion.
 
-**Cost.** Two more walks over the ledger's obligations for each gate, on the leader.
+**Cost.** See [its sibling](gate-misses-withdrawal.md).
 
 **Test.** `DisguisedArchiveTest.aLossThatAnAuditReportsStopsAGateThatHasProvedTheRowsAlready`.

@@ -112,9 +112,13 @@ final class Coordinator implements Service {
             case Request.Read<?> request -> read(() -> views().read(request));
             case Request.Export request -> read(() -> export(request.name()));
             case Request.Context request -> read(() -> context(request.name()));
-            case Request.Verify request when request.release() -> oblige(caller, () -> verify(caller, request, name));
-            case Request.Verify request -> change(caller, () -> verify(caller, request, name));
-            case Request.Audit request -> change(caller, () -> audit(caller, request));
+            case Request.Verify request -> {
+                Supplier<CompletableFuture<Reply.Started>> start = () -> verify(caller, request, name);
+                yield (request.afresh() ? awaitRepeats(request.job()) : Futures.done())
+                        .thenCompose(turn -> request.release() ? oblige(caller, start) : change(caller, start));
+            }
+            case Request.Audit request ->
+                awaitRepeats(request.job()).thenCompose(turn -> change(caller, () -> audit(caller, request)));
             case Request.Import request -> change(caller, () -> new Imports(intake).restore(caller, request, name));
             case Request.ImportNode request -> read(() -> intake.keepEvidence(request.bytes()));
             case Request.ExportKeys request -> read(() -> new KeyTransfer(environment, ledger).export(request));
@@ -199,18 +203,13 @@ final class Coordinator implements Service {
                             claim.shard(), new Refusal(Code.NOT_VERIFIED, "the job has not been verified here")))
                     .toList()));
         }
-        return drivers.current(job)
-                .check(caller, request)
-                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof CancellationException
-                        ? change(caller, () -> check(caller, request))
-                        : CompletableFuture.failedFuture(failure));
+        return repeatIfCancelled(
+                caller, job, drivers.current(job).check(caller, request), () -> check(caller, request));
     }
 
     private CompletableFuture<Reply.Acted> erase(Caller caller, Request.Erase request, @Nullable String name) {
-        return acts().erase(caller, request, name)
-                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof CancellationException
-                        ? change(caller, () -> erase(caller, request, name))
-                        : CompletableFuture.failedFuture(failure));
+        return repeatIfCancelled(
+                caller, request.job().name(), acts().erase(caller, request, name), () -> erase(caller, request, name));
     }
 
     private Acts acts() {
@@ -240,12 +239,10 @@ final class Coordinator implements Service {
                 state == null || state.temporary() || ledger.answerTo(name) != null
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : drivers.current(job).forgetting(caller).withdrawal();
-        return withdrawal
+        CompletableFuture<Reply.Done> done = withdrawal
                 .thenCompose(act -> intake.removals().remove(job, act.orElse(null), name))
-                .thenApply(removed -> new Reply.Done())
-                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof CancellationException
-                        ? change(caller, () -> forget(caller, job, name))
-                        : CompletableFuture.failedFuture(failure));
+                .thenApply(removed -> new Reply.Done());
+        return repeatIfCancelled(caller, job, done, () -> forget(caller, job, name));
     }
 
     private CompletableFuture<Reply.Done> cancel(String caller, String job, @Nullable String name) {
@@ -327,6 +324,18 @@ final class Coordinator implements Service {
     /** A change that may add obligations, and so void the work of any job's commands. */
     private <T> CompletableFuture<T> oblige(Caller caller, Supplier<CompletableFuture<T>> step) {
         return onLoop(precedence::giveWay).thenCompose(turn -> change(caller, step));
+    }
+
+    /** A read afresh gives the job a new revision, which cancels its commands. One that has begun again ends first. */
+    private CompletableFuture<Void> awaitRepeats(Job job) {
+        return onLoop(() -> precedence.giveWayIn(job.name()));
+    }
+
+    private <T> CompletableFuture<T> repeatIfCancelled(
+            Caller caller, String job, CompletableFuture<T> command, Supplier<CompletableFuture<T>> again) {
+        return command.exceptionallyCompose(failure -> Futures.cause(failure) instanceof CancellationException
+                ? onLoop(() -> precedence.repeating(job, change(caller, again)))
+                : CompletableFuture.failedFuture(failure));
     }
 
     /** The log may have kept a request waiting for hours, so it begins only if its caller still waits too. */

@@ -55,11 +55,7 @@ final class CustodyStep {
     private final StaleLists lists;
     private final DatabaseStep databases;
 
-    /** By id, the homes with which each obligation has been tested. */
-    private final Map<String, Set<Home>> tested = new HashMap<>();
-
-    private final Set<Owing.Warning> heeded = new HashSet<>();
-
+    private final TestedObligations tested;
     private final Set<String> searched = new HashSet<>();
     private final Map<Integer, Set<String>> tablesByShard = new HashMap<>();
 
@@ -68,6 +64,7 @@ final class CustodyStep {
         this.candidates = candidates;
         session = candidates.session;
         request = candidates.request;
+        tested = new TestedObligations(session.ledger);
         tables = new TableNames(session);
         moves = new HomeMoves(candidates);
         lastCopies = new LastCopyStep(candidates, moves);
@@ -92,20 +89,18 @@ final class CustodyStep {
         });
     }
 
-    /** Tests the obligations that are new, or have another home or a warning, since the last call. */
+    /** Tests the obligations that are new since the last call, or whose test is outdated. */
     CompletableFuture<Void> inspect() {
         if (candidates.shards().isEmpty()) {
             return Futures.done();
         }
+        Set<String> untested = tested.takeUntested();
         Owing owing = new Owing(session.ledger);
-        owing.warnings().filter(heeded::add).forEach(warning -> tested.remove(warning.obligation()));
         List<Obligation> covering =
                 owing.all().stream().filter(owed -> searched.add(owed.id())).toList();
         Map<Obligation, List<Home>> open = new LinkedHashMap<>(owing.open());
         owing.all().stream().filter(Obligation::isBlank).forEach(blank -> open.put(blank, List.of(blank.home())));
-        open.entrySet()
-                .removeIf(each -> !tested.computeIfAbsent(each.getKey().id(), _ -> new HashSet<>())
-                        .addAll(Lists.transform(each.getValue(), home -> home.withNode(null))));
+        open.keySet().removeIf(owed -> !untested.contains(owed.id()));
         return candidates.objectIfFailed(
                 candidates.shards(),
                 new ClearedFileStep(candidates).inspect(covering).thenCompose(done -> lastCopies.inspect(owing, open)));
@@ -140,7 +135,7 @@ final class CustodyStep {
     private CompletableFuture<Void> attempt(ListingSnapshot listing, Supplier<List<Request.Claim>> passing) {
         Fence fence = session.ledger.fence();
         return inspect().thenCompose(inspected -> {
-            if (isWarned()) {
+            if (isOutdated()) {
                 return attempt(listing, passing);
             }
             JobState now = session.state();
@@ -163,7 +158,7 @@ final class CustodyStep {
             return CompletableFuture.allOf(moved, cautions, remainders)
                     .thenCompose(known -> lists.find(added))
                     .thenCompose(voids -> requireNoRecovery().thenApply(current -> voids))
-                    .thenCompose(voids -> passing.get().equals(claims) && !isWarned()
+                    .thenCompose(voids -> passing.get().equals(claims) && !isOutdated()
                             ? session.attempt(new CustodyCommand.Owe(
                                             session.job.name(),
                                             grants,
@@ -183,10 +178,8 @@ final class CustodyStep {
         });
     }
 
-    /** Whether the ledger has heard of damage at a home since that was tested. */
-    private boolean isWarned() {
-        return !candidates.shards().isEmpty()
-                && !new Owing(session.ledger).warnings().allMatch(heeded::contains);
+    private boolean isOutdated() {
+        return !candidates.shards().isEmpty() && tested.anyOutdated();
     }
 
     /** Comes after every other fact, since a run or a gate can outlast a recovery, whose ledger would lack this record. */

@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,19 +39,9 @@ public final class Owing {
     private final List<Custody> custodies;
     private final Map<String, Job> jobs = new HashMap<>();
 
-    private final Set<String> jobsInDoubt = new HashSet<>();
-
-    /** A reason to doubt an earlier proof of an obligation. Each has few, so a gate that tests it anew for each still ends. */
-    record Warning(String obligation, boolean unproved, boolean badRead) {}
-
     public Owing(Ledger ledger) {
         custodies = ledger.custodies();
-        ledger.states().forEach(state -> {
-            jobs.put(state.job().name(), state.job());
-            if (state.doubt() != null) {
-                jobsInDoubt.add(state.job().name());
-            }
-        });
+        ledger.states().forEach(state -> jobs.put(state.job().name(), state.job()));
     }
 
     /** Whatever their states. */
@@ -75,14 +64,6 @@ public final class Owing {
                                     .toList()));
         }
         return homes;
-    }
-
-    Stream<Warning> warnings() {
-        return custodies.stream()
-                .flatMap(custody -> custody.open().stream())
-                .map(owed -> new Warning(
-                        owed.id(), owed.state() == Obligation.State.UNPROVED, jobsInDoubt.contains(owed.job())))
-                .filter(warning -> warning.unproved() || warning.badRead());
     }
 
     Lifetime lifetime(Obligation owed) {

@@ -1,6 +1,8 @@
 package shardproof.control.runtime;
 
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -19,6 +21,8 @@ public final class Precedence {
     private final Alarms alarms;
     private final Set<Ticket> ahead = new LinkedHashSet<>();
 
+    private final Map<String, CompletableFuture<Void>> repeatsByJob = new HashMap<>();
+
     public Precedence(Alarms alarms) {
         this.alarms = alarms;
     }
@@ -27,6 +31,18 @@ public final class Precedence {
     public CompletableFuture<Void> giveWay() {
         return CompletableFuture.allOf(
                 ahead.stream().map(ticket -> ticket.ended).toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Notes a command that has begun again because a new revision of its job has cancelled it. */
+    public <T> CompletableFuture<T> repeating(String job, CompletableFuture<T> command) {
+        repeatsByJob.values().removeIf(CompletableFuture::isDone);
+        repeatsByJob.put(job, CompletableFuture.allOf(giveWayIn(job), command).exceptionally(_ -> null));
+        return command;
+    }
+
+    /** Completes once those of this job have ended, however long they take, since a database's gate can take hours. */
+    public CompletableFuture<Void> giveWayIn(String job) {
+        return repeatsByJob.getOrDefault(job, Futures.done());
     }
 
     public Ticket ticket() {
