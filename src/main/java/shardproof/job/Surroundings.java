@@ -1,5 +1,6 @@
 package shardproof.job;
 
+import java.util.function.Consumer;
 import com.google.common.collect.Lists;
 import java.io.File;
 import java.io.IOException;
@@ -152,8 +153,9 @@ public final class Surroundings {
         if (!Stores.isRemote(parent) && !new File(parent).canRead()) {
             return Stream.empty();
         }
-        return list(parent, new PathRange(parent + prefix, parent + prefix + "~"), 1).stream()
-                .map(file -> file.path().replace(Layout.HADOOP_MARKER, "/"))
+        List<String> paths = new ArrayList<>();
+list(parent, new PathRange(parent + prefix, parent + prefix + "~"), 1, paths::add).forEach(file -> paths.add(file.path().replace(Layout.HADOOP_MARKER, "/")));
+return paths.stream()
                 .filter(path -> Staging.startsAt(path, parent.length()))
                 .map(path -> path.substring(0, path.indexOf('/', parent.length()) + 1));
     }
@@ -178,9 +180,13 @@ public final class Surroundings {
     }
 
     private List<StoredFile> list(String folder, PathRange range, int most) throws IOException {
+return list(folder, range, most, _ -> {});
+}
+
+private List<StoredFile> list(String folder, PathRange range, int most, Consumer<String> entered) throws IOException {
         List<StoredFile> files = new ArrayList<>();
         try {
-            listing.visit(folder, range, file -> files.add(file) && files.size() < most);
+            listing.visitWithFolders(folder, range, file -> files.add(file) && files.size() < most, entered);
         } catch (IOException e) {
             if (!Stores.isOffLimits(e)) {
                 throw e;

@@ -69,6 +69,7 @@ class ListingCheckTest {
             s/{shard} | s/0/a s/1/.hive-staging_2027/a s/2/__magic_job-1/a s/3/.notes/a | 1-2 export-unfinished
             s/day=1/{shard} | s/day=1/0/a s/.spark-staging-1/day=1/1/a | 0-3 export-unfinished
             s/{shard} | s/0/a .spark-staging-1/0/a | ''
+            s/day=1/{shard} | s/day=1/0/a s/.spark-staging-1/ | 0-3 export-unfinished
             s/{shard} | s/0/1/_SUCCESS s/0/1/a s/0/1_$folder$ s/0/2_$folder$ s/1/1/a s/1/2_$folder$ | 0 export-unfinished
             s/{shard} | s/0/1/_SUCCESS s/0/1/a s/0/10/_SUCCESS s/0/1_$folder$ s/0/logs_$folder$ | ''
             s/{*}/{shard} | s/a/0/a s/a/_SUCCESS s/b_$folder$ | 0-3 export-unfinished
