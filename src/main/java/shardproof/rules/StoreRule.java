@@ -101,17 +101,23 @@ public final class StoreRule {
 
     /** The same for any job's source. */
     public boolean twinsMatter(Side source) {
-        return !assumes(FileRole.ARCHIVE, SEPARATE_COPY) && source.mayAlias(side(FileRole.ARCHIVE));
+        return !assumesCopies() && source.mayAlias(side(FileRole.ARCHIVE));
     }
 
     /** Whether the times of twins could contradict {@code separate-copy}: one side is a folder, which the other may serve. */
     public boolean timesMatter(int shard) {
-        Side archive = side(FileRole.ARCHIVE);
-        return assumes(FileRole.ARCHIVE, SEPARATE_COPY)
-                && job.sources().get(shard).path() != null
-                && Stores.isRemote(side(shard).folder) != Stores.isRemote(archive.folder)
-                && side(shard).mayAlias(archive);
-    }
+return job.sources().get(shard).path() != null && timesMatter(side(shard));
+}
+
+/** The same for any job's source. */
+public boolean timesMatter(Side source) {
+Side archive = side(FileRole.ARCHIVE);
+return assumesCopies() && Stores.isRemote(source.folder) != Stores.isRemote(archive.folder) && source.mayAlias(archive);
+}
+
+public boolean assumesCopies() {
+return assumes(FileRole.ARCHIVE, SEPARATE_COPY);
+}
 
     /** Whether nothing would show a file that the source's store has left out of its listing. */
     public boolean lacksCount(int shard) {
@@ -155,13 +161,13 @@ public final class StoreRule {
     /** For a twin that has the time of its source file too. */
     public @Nullable Refusal ofServedTwin(int shard, @Nullable String twin) {
         return twin == null || !timesMatter(shard)
-                ? null
-                : Refusal.at(
-                        Code.SIDES_OVERLAP,
-                        twin,
-                        "has the bytes of a source file and its time, as if a gateway served that file, which contradicts "
+                ? null : servedTwinOf("a source file", twin); }
+
+/** Takes the {@code original} in words. */
+public static Refusal servedTwinOf(String original, String twin) {
+return Refusal.at(Code.SIDES_OVERLAP, twin, "has the bytes of " + original + " and its time, as if a gateway served that file, which contradicts "
                                 + SEPARATE_COPY
-                                + ". Keep the source, and if this is a copy, touch the local files to give them a time of their own");
+                                + ". Keep the source, and if this is a copy, write it anew to give it a time of its own, or touch the local files if they are not yet released");
     }
 
     /** Refuses an archive file that has the bytes of {@code original}, which is said in words. */

@@ -238,7 +238,16 @@ class ServedFolderTest extends OnSite {
         assertThat(verdicts(requireNonNull(verified))).containsOnly(copy ? VERIFIED : REFUSED);
     }
 
-    @ParameterizedTest
+    @Test
+void norIsItOnTheOperatorsWordIfItShowsTheirTimes() throws IOException {
+setTimes(WRITTEN);
+releaseAndTakeTheArchiveAsSource("second", DISK);
+assumed = "visible-expiry, separate-copy";
+
+assertThat(release(BUCKET, timed(time -> time))).containsOnly(Code.SIDES_OVERLAP);
+}
+
+@ParameterizedTest
     @ValueSource(booleans = {false, true})
     void norIsItOnceTheWorkStoreIsWiped(boolean copy) throws IOException {
         releaseAndTakeTheArchiveAsSource("second", DISK);

@@ -33,9 +33,8 @@ public final class ClearedTwins {
         for (Obligation owed : obligations) {
             JobState job = session.ledger.find(owed.job());
             Obligation.Cover cover = owed.cover();
-            if (cover != null
-                    && !isPresentSource(owed, cover.export())
-                    && rule.twinsMatter(owed, job == null ? Map.of() : job.pins())) {
+            Map<String, String> pins = job == null ? Map.of() : job.pins();
+if (cover != null && !isPresentSource(owed, cover.export()) && (rule.twinsMatter(owed, pins) || (rule.timesMatter(owed, pins) && !CoveredTwins.isDeleted(job, owed)))) {
                 byJob.computeIfAbsent(owed.job(), _ -> new ArrayList<>()).add(owed);
             }
         }
@@ -45,7 +44,7 @@ public final class ClearedTwins {
                                         session,
                                         rule,
                                         "a file that the job " + each.getKey() + " has cleared for deletion",
-                                        _ -> true)
+                                        _ -> !rule.stores().assumesCopies())
                                 .find(Map.of(0, each.getValue()), _ -> archiveNodes))
                 .thenApply(found ->
                         found.stream().flatMap(each -> each.values().stream()).findFirst());

@@ -1,5 +1,6 @@
 package shardproof.control.release;
 
+import shardproof.rules.StoreRule;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -77,9 +78,8 @@ record CoveredTwins(Session session, AliasRule rule, String original, Predicate<
 
     private CompletableFuture<Map<Integer, Refusal>> search(
             Map<Integer, List<Obligation>> covering, Function<Integer, List<String>> nodesOf) {
-        return StoreEvidence.findTwins(session, Maps.transformValues(covering, CoveredTwins::pagesOf), nodesOf)
-                .thenApply(twins ->
-                        Maps.transformValues(twins, twin -> rule.stores().twinOf(original, twin)));
+        boolean servedOnly = rule.stores().assumesCopies();
+return StoreEvidence.findTwins(session, Maps.transformValues(covering, CoveredTwins::pagesOf), nodesOf, servedOnly).thenApply(twins -> Maps.transformValues(twins, twin -> servedOnly ? StoreRule.servedTwinOf(original, twin) : rule.stores().twinOf(original, twin)));
     }
 
     private static List<Page> pagesOf(List<Obligation> covering) {

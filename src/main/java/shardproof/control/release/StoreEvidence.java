@@ -45,11 +45,6 @@ public record StoreEvidence(StoreRule rule, Map<Integer, String> twins) {
 
     /** By shard, a file of its archive's nodes that has the bytes of one in its pages. */
     static CompletableFuture<Map<Integer, String>> findTwins(
-            Session session, Map<Integer, List<Page>> pagesByShard, Function<Integer, List<String>> nodesOf) {
-        return findTwins(session, pagesByShard, nodesOf, false);
-    }
-
-    private static CompletableFuture<Map<Integer, String>> findTwins(
             Session session,
             Map<Integer, List<Page>> pagesByShard,
             Function<Integer, List<String>> nodesOf,

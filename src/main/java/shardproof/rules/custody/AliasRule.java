@@ -1,5 +1,6 @@
 package shardproof.rules.custody;
 
+import java.util.Optional;
 import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Map;
@@ -25,13 +26,22 @@ public record AliasRule(Job job, StoreRule stores) {
      * @param pins those of the obligation's job, if it is still kept
      */
     public boolean twinsMatter(Obligation owed, Map<String, String> pins) {
-        Obligation.Cover cover = owed.covers() ? owed.cover() : null;
+return sideOf(owed, pins).filter(stores::twinsMatter).isPresent();
+}
+
+/** Whether the time of such a file could contradict {@code separate-copy}. */
+public boolean timesMatter(Obligation owed, Map<String, String> pins) {
+return sideOf(owed, pins).filter(stores::timesMatter).isPresent();
+}
+
+private Optional<StoreRule.Side> sideOf(Obligation owed, Map<String, String> pins) {
+Obligation.Cover cover = owed.covers() ? owed.cover() : null;
         String path = cover == null ? null : cover.export().path();
         if (cover == null
                 || path == null
                 || cover.pages() == null
                 || cover.pages().isEmpty()) {
-            return false;
+            return Optional.empty();
         }
         String folder = Locations.topFolder(path);
         List<String> stated = stated(owed, "sourceAt");
@@ -40,7 +50,7 @@ public record AliasRule(Job job, StoreRule stores) {
         if (pin == null && !Stores.isRemote(folder) && standsUnasked(owed)) {
             pin = A_DISK;
         }
-        return stores.twinsMatter(StoreRule.Side.recorded(
+        return Optional.of(StoreRule.Side.recorded(
                 folder, stated.isEmpty() ? cover.export().settings().at() : stated, pin));
     }
 
