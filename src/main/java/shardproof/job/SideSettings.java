@@ -151,7 +151,9 @@ public record SideSettings(
 
     /** The settings on which the scan of a file depends. An edit of any other has no file read again. */
     public SideSettings ofReading() {
-        return withAt(List.of()).withAssume(List.of());
+        return withAt(List.of())
+                .withAssume(
+                        assume.stream().filter(Assumption.TYPED_FOLDERS::equals).toList());
     }
 
     /** The names that one of the job's columns may have in this side's files. No file may have two of them. */

@@ -1,6 +1,5 @@
 package shardproof.job;
 
-import java.util.function.Consumer;
 import com.google.common.collect.Lists;
 import java.io.File;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import shardproof.store.Listing;
 import shardproof.store.PathRange;
@@ -154,8 +154,9 @@ public final class Surroundings {
             return Stream.empty();
         }
         List<String> paths = new ArrayList<>();
-list(parent, new PathRange(parent + prefix, parent + prefix + "~"), 1, paths::add).forEach(file -> paths.add(file.path().replace(Layout.HADOOP_MARKER, "/")));
-return paths.stream()
+        list(parent, new PathRange(parent + prefix, parent + prefix + "~"), 1, paths::add)
+                .forEach(file -> paths.add(file.path().replace(Layout.HADOOP_MARKER, "/")));
+        return paths.stream()
                 .filter(path -> Staging.startsAt(path, parent.length()))
                 .map(path -> path.substring(0, path.indexOf('/', parent.length()) + 1));
     }
@@ -180,10 +181,11 @@ return paths.stream()
     }
 
     private List<StoredFile> list(String folder, PathRange range, int most) throws IOException {
-return list(folder, range, most, _ -> {});
-}
+        return list(folder, range, most, _ -> {});
+    }
 
-private List<StoredFile> list(String folder, PathRange range, int most, Consumer<String> entered) throws IOException {
+    private List<StoredFile> list(String folder, PathRange range, int most, Consumer<String> entered)
+            throws IOException {
         List<StoredFile> files = new ArrayList<>();
         try {
             listing.visitWithFolders(folder, range, file -> files.add(file) && files.size() < most, entered);

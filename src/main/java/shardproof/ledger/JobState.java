@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
 import shardproof.common.Refusal;
-import shardproof.job.Assumption;
+import shardproof.job.FileReading;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Locations;
@@ -288,19 +288,12 @@ public record JobState(
     /** Changes whenever a scan of the owner's files that once succeeded could give another result. */
     public String readingOf(int owner) {
         Job job = job();
-        boolean archive = owner == FileRole.ARCHIVE;
-        Job.Source source =
-                archive || owner >= job.shardCount() ? null : job.sources().get(owner);
-        List<?> side = source != null
-                ? Arrays.asList(source.path(), source.settings().ofReading())
-                : List.of(job.archivePath(), job.archiveSettings().ofReading(), job.live(), archiveReads);
+        List<?> side = (owner == FileRole.ARCHIVE || owner >= job.shardCount())
+                ? List.of(FileReading.of(job, FileRole.ARCHIVE), job.live(), archiveReads)
+                : List.of(FileReading.of(job, owner));
         List<?> table = Arrays.asList(
                 job.columns(), job.optional(), context.slots(), context.formerMeanings(), job.key(), job.range());
-        String reading = Json.sha256(table, job.shardColumn(), job.shardCount(), readings, owner, side);
-        // No other assumption changes what a scan finds.
-        return archive && job.archiveSettings().assume().contains(Assumption.TYPED_FOLDERS)
-                ? Json.sha256(reading, Assumption.TYPED_FOLDERS)
-                : reading;
+        return Json.sha256(table, job.shardColumn(), job.shardCount(), readings, owner, side);
     }
 
     static SortedMap<Integer, Release> lastReleases(List<ShardState> shards) {

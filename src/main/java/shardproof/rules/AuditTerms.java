@@ -4,8 +4,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import shardproof.job.FileReading;
+import shardproof.job.FileRole;
 import shardproof.job.Job;
-import shardproof.job.SideSettings;
 
 /** How the job file that an audit is given relates to the kept job, and to its releases. */
 public final class AuditTerms {
@@ -18,23 +19,13 @@ public final class AuditTerms {
      * @param moves holds the move from the placing of {@code asked} to the kept job's, if that is known
      */
     public static boolean answers(Job kept, Job asked, List<Placing.Move> moves) {
-        SideSettings own = kept.archiveSettings();
-        SideSettings other = asked.archiveSettings();
-        return kept.archivePath().equals(asked.archivePath())
-                // A profile may name another endpoint, where the same path is another place.
-                && Objects.equals(own.profile(), other.profile())
-                && own.ofEngines().equals(other.ofEngines())
+        return FileReading.of(kept, FileRole.ARCHIVE).includes(FileReading.of(asked, FileRole.ARCHIVE))
                 && Objects.equals(kept.keptUntil(), asked.keptUntil())
                 && kept.key().equals(asked.key())
                 && Objects.equals(kept.range(), asked.range())
                 && Placing.of(asked).moveTo(kept, moves).movesNothing()
                 && Set.copyOf(kept.columns()).containsAll(asked.columns())
-                && kept.optional().containsAll(asked.optional())
-                && own.skip().containsAll(other.skip())
-                && own.names().entrySet().containsAll(other.names().entrySet())
-                && own.units().entrySet().containsAll(other.units().entrySet())
-                && own.nulls().entrySet().containsAll(other.nulls().entrySet())
-                && own.uncompared().containsAll(other.uncompared());
+                && kept.optional().containsAll(asked.optional());
     }
 
     /**

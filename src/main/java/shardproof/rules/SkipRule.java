@@ -5,8 +5,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import shardproof.common.Json;
+import shardproof.job.FileReading;
+import shardproof.job.FileRole;
 import shardproof.job.Job;
-import shardproof.job.SideSettings;
 import shardproof.store.Place;
 import shardproof.task.ExtentStamp;
 import shardproof.task.JobContext;
@@ -32,19 +33,14 @@ public final class SkipRule {
         List<String> columns = Stream.concat(
                         Stream.of(Objects.requireNonNull(job.range()).column()), job.key().stream())
                 .toList();
-        SideSettings side = job.archiveSettings().forColumns(columns);
+
         return Json.sha256(Arrays.asList(
                 JobContext.RESULTS,
                 Decision.READER,
-                job.archivePath(),
+                FileReading.of(job, FileRole.ARCHIVE).ofValues(columns),
                 archiveAt,
-                side.profile(),
-                side.ofEngines(),
                 columns,
-                columns.stream().map(job::typeOf).toList(),
-                side.names(),
-                side.units(),
-                side.nulls()));
+                columns.stream().map(job::typeOf).toList()));
     }
 
     /** Whether a scan under {@code own} may skip anything. A doubt stops no audit, which believes only its own command's reads. */

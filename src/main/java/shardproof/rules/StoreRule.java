@@ -106,18 +106,20 @@ public final class StoreRule {
 
     /** Whether the times of twins could contradict {@code separate-copy}: one side is a folder, which the other may serve. */
     public boolean timesMatter(int shard) {
-return job.sources().get(shard).path() != null && timesMatter(side(shard));
-}
+        return job.sources().get(shard).path() != null && timesMatter(side(shard));
+    }
 
-/** The same for any job's source. */
-public boolean timesMatter(Side source) {
-Side archive = side(FileRole.ARCHIVE);
-return assumesCopies() && Stores.isRemote(source.folder) != Stores.isRemote(archive.folder) && source.mayAlias(archive);
-}
+    /** The same for any job's source. */
+    public boolean timesMatter(Side source) {
+        Side archive = side(FileRole.ARCHIVE);
+        return assumesCopies()
+                && Stores.isRemote(source.folder) != Stores.isRemote(archive.folder)
+                && source.mayAlias(archive);
+    }
 
-public boolean assumesCopies() {
-return assumes(FileRole.ARCHIVE, SEPARATE_COPY);
-}
+    public boolean assumesCopies() {
+        return assumes(FileRole.ARCHIVE, SEPARATE_COPY);
+    }
 
     /** Whether nothing would show a file that the source's store has left out of its listing. */
     public boolean lacksCount(int shard) {
@@ -160,14 +162,17 @@ return assumes(FileRole.ARCHIVE, SEPARATE_COPY);
 
     /** For a twin that has the time of its source file too. */
     public @Nullable Refusal ofServedTwin(int shard, @Nullable String twin) {
-        return twin == null || !timesMatter(shard)
-                ? null : servedTwinOf("a source file", twin); }
+        return twin == null || !timesMatter(shard) ? null : servedTwinOf("a source file", twin);
+    }
 
-/** Takes the {@code original} in words. */
-public static Refusal servedTwinOf(String original, String twin) {
-return Refusal.at(Code.SIDES_OVERLAP, twin, "has the bytes of " + original + " and its time, as if a gateway served that file, which contradicts "
-                                + SEPARATE_COPY
-                                + ". Keep the source, and if this is a copy, write it anew to give it a time of its own, or touch the local files if they are not yet released");
+    /** Takes the {@code original} in words. */
+    public static Refusal servedTwinOf(String original, String twin) {
+        return Refusal.at(
+                Code.SIDES_OVERLAP,
+                twin,
+                "has the bytes of " + original + " and its time, as if a gateway served that file, which contradicts "
+                        + SEPARATE_COPY
+                        + ". Keep the source, and if this is a copy, write it anew to give it a time of its own, or touch the local files if they are not yet released");
     }
 
     /** Refuses an archive file that has the bytes of {@code original}, which is said in words. */

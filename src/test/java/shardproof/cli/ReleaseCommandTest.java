@@ -165,20 +165,22 @@ class ReleaseCommandTest {
     }
 
     @Test
-void aRepeatPrintsNoFileThatATableHasTakenOver() throws IOException {
-site.onJob("verify").expect(0);
-Path certificate = site.saveCertificate(1);
-site.run("release", certificate, "--shard", 1).expect(0);
-Path log = Files.createDirectory(site.sourceFolder(1).resolveSibling("_delta_log"));
-Path commit = Files.createFile(log.resolve("00000000000000000000.json"));
+    void aRepeatPrintsNoFileThatATableHasTakenOver() throws IOException {
+        site.onJob("verify").expect(0);
+        Path certificate = site.saveCertificate(1);
+        site.run("release", certificate, "--shard", 1).expect(0);
+        Path log = Files.createDirectory(site.sourceFolder(1).resolveSibling("_delta_log"));
+        Path commit = Files.createFile(log.resolve("00000000000000000000.json"));
 
-assertThat(site.run("release", certificate, "--shard", 1).expect(1).out()).isEmpty();
+        assertThat(site.run("release", certificate, "--shard", 1).expect(1).out())
+                .isEmpty();
 
-Files.delete(commit);
-assertThat(site.run("release", certificate, "--shard", 1).expect(0).out()).isNotEmpty();
-}
+        Files.delete(commit);
+        assertThat(site.run("release", certificate, "--shard", 1).expect(0).out())
+                .isNotEmpty();
+    }
 
-@Test
+    @Test
     void verifyReleasesTheChosenShardsThatPass() throws IOException {
         Files.copy(Path.of(names(1).getFirst()), site.sourceFolder(1).resolve("twice"));
         Path wave = root.resolve("wave");

@@ -239,15 +239,15 @@ class ServedFolderTest extends OnSite {
     }
 
     @Test
-void norIsItOnTheOperatorsWordIfItShowsTheirTimes() throws IOException {
-setTimes(WRITTEN);
-releaseAndTakeTheArchiveAsSource("second", DISK);
-assumed = "visible-expiry, separate-copy";
+    void norIsItOnTheOperatorsWordIfItShowsTheirTimes() throws IOException {
+        setTimes(WRITTEN);
+        releaseAndTakeTheArchiveAsSource("second", DISK);
+        assumed = "visible-expiry, separate-copy";
 
-assertThat(release(BUCKET, timed(time -> time))).containsOnly(Code.SIDES_OVERLAP);
-}
+        assertThat(release(BUCKET, timed(time -> time))).containsOnly(Code.SIDES_OVERLAP);
+    }
 
-@ParameterizedTest
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void norIsItOnceTheWorkStoreIsWiped(boolean copy) throws IOException {
         releaseAndTakeTheArchiveAsSource("second", DISK);

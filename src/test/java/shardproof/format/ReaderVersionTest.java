@@ -16,7 +16,7 @@ import shardproof.common.Json;
 
 /** A stricter rule nearly always brings a new message, so a change of the reader's messages forces a decision on its version. */
 class ReaderVersionTest {
-    private static final String REVIEWED = "6 6fd4ad690b51";
+    private static final String REVIEWED = "6 52d154f62d66";
 
     private static final Pattern LITERAL = Pattern.compile("\"(?:[^\"\\\\\n]++|\\\\.)*+\"");
     private static final Pattern THREE_WORDS = Pattern.compile("[a-z]+ [a-z]+ [a-z]+");

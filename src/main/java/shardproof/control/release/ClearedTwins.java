@@ -34,7 +34,10 @@ public final class ClearedTwins {
             JobState job = session.ledger.find(owed.job());
             Obligation.Cover cover = owed.cover();
             Map<String, String> pins = job == null ? Map.of() : job.pins();
-if (cover != null && !isPresentSource(owed, cover.export()) && (rule.twinsMatter(owed, pins) || (rule.timesMatter(owed, pins) && !CoveredTwins.isDeleted(job, owed)))) {
+            if (cover != null
+                    && !isPresentSource(owed, cover.export())
+                    && (rule.twinsMatter(owed, pins)
+                            || (rule.timesMatter(owed, pins) && !CoveredTwins.isDeleted(job, owed)))) {
                 byJob.computeIfAbsent(owed.job(), _ -> new ArrayList<>()).add(owed);
             }
         }

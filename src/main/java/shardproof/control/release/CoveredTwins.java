@@ -1,6 +1,5 @@
 package shardproof.control.release;
 
-import shardproof.rules.StoreRule;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -19,6 +18,7 @@ import shardproof.control.runtime.TaskFailures;
 import shardproof.control.tasks.Session;
 import shardproof.ledger.JobState;
 import shardproof.manifest.Page;
+import shardproof.rules.StoreRule;
 import shardproof.rules.custody.AliasRule;
 import shardproof.rules.custody.Obligation;
 import shardproof.task.Result;
@@ -79,7 +79,13 @@ record CoveredTwins(Session session, AliasRule rule, String original, Predicate<
     private CompletableFuture<Map<Integer, Refusal>> search(
             Map<Integer, List<Obligation>> covering, Function<Integer, List<String>> nodesOf) {
         boolean servedOnly = rule.stores().assumesCopies();
-return StoreEvidence.findTwins(session, Maps.transformValues(covering, CoveredTwins::pagesOf), nodesOf, servedOnly).thenApply(twins -> Maps.transformValues(twins, twin -> servedOnly ? StoreRule.servedTwinOf(original, twin) : rule.stores().twinOf(original, twin)));
+        return StoreEvidence.findTwins(
+                        session, Maps.transformValues(covering, CoveredTwins::pagesOf), nodesOf, servedOnly)
+                .thenApply(twins -> Maps.transformValues(
+                        twins,
+                        twin -> servedOnly
+                                ? StoreRule.servedTwinOf(original, twin)
+                                : rule.stores().twinOf(original, twin)));
     }
 
     private static List<Page> pagesOf(List<Obligation> covering) {

@@ -1,12 +1,12 @@
 package shardproof.control.release;
 
-import shardproof.common.Code;
 import static java.util.Objects.requireNonNull;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Request;
+import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.scans.ListingSnapshot;
@@ -29,19 +29,20 @@ record ListingStep(Candidates candidates, ChangeDetector detector) {
                 .thenApply(listing -> {
                     candidates.shards().forEach(shard -> candidates.object(shard, change(shard, listing)));
                     candidates.shards().forEach(shard -> candidates.object(shard, tableOver(shard, listing)));
-candidates.objectToAll(listing.refusals().get(FileRole.ARCHIVE));
+                    candidates.objectToAll(listing.refusals().get(FileRole.ARCHIVE));
                     return listing;
                 });
     }
 
     /** A release stands whatever the listing objects to, but its files must not go once a table has taken them over. */
-private @Nullable Refusal tableOver(int shard, ListingSnapshot listing) {
-Refusal listed = listing.refusals().get(shard);
-boolean mayDelete = !candidates.request.certificateOnly() && !listing.chunks().get(shard).isEmpty();
-return mayDelete && listed != null && listed.code() == Code.TABLE_FORMAT ? listed : null;
-}
+    private @Nullable Refusal tableOver(int shard, ListingSnapshot listing) {
+        Refusal listed = listing.refusals().get(shard);
+        boolean mayDelete = !candidates.request.certificateOnly()
+                && !listing.chunks().get(shard).isEmpty();
+        return mayDelete && listed != null && listed.code() == Code.TABLE_FORMAT ? listed : null;
+    }
 
-/** The ledger voids a verdict by the same listing, but no deletion is to rest on its having done so. */
+    /** The ledger voids a verdict by the same listing, but no deletion is to rest on its having done so. */
     private @Nullable Refusal change(int shard, ListingSnapshot listing) {
         ListingCommand.Observe listed = requireNonNull(listing.observed());
         ListingCommand.LiveArchive live = listed.live();

@@ -1,10 +1,10 @@
 package shardproof.rules.custody;
 
-import java.util.Optional;
 import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import shardproof.certificate.BadEvidenceException;
 import shardproof.certificate.Certificate;
 import shardproof.common.Code;
@@ -26,16 +26,16 @@ public record AliasRule(Job job, StoreRule stores) {
      * @param pins those of the obligation's job, if it is still kept
      */
     public boolean twinsMatter(Obligation owed, Map<String, String> pins) {
-return sideOf(owed, pins).filter(stores::twinsMatter).isPresent();
-}
+        return sideOf(owed, pins).filter(stores::twinsMatter).isPresent();
+    }
 
-/** Whether the time of such a file could contradict {@code separate-copy}. */
-public boolean timesMatter(Obligation owed, Map<String, String> pins) {
-return sideOf(owed, pins).filter(stores::timesMatter).isPresent();
-}
+    /** Whether the time of such a file could contradict {@code separate-copy}. */
+    public boolean timesMatter(Obligation owed, Map<String, String> pins) {
+        return sideOf(owed, pins).filter(stores::timesMatter).isPresent();
+    }
 
-private Optional<StoreRule.Side> sideOf(Obligation owed, Map<String, String> pins) {
-Obligation.Cover cover = owed.covers() ? owed.cover() : null;
+    private Optional<StoreRule.Side> sideOf(Obligation owed, Map<String, String> pins) {
+        Obligation.Cover cover = owed.covers() ? owed.cover() : null;
         String path = cover == null ? null : cover.export().path();
         if (cover == null
                 || path == null
