@@ -17,6 +17,7 @@ import shardproof.certificate.ActVolume;
 import shardproof.certificate.BadEvidenceException;
 import shardproof.common.BadInputException;
 import shardproof.control.export.JobExport;
+import shardproof.control.export.KeyTransfer;
 import shardproof.control.runtime.Appender;
 import shardproof.control.runtime.Futures;
 import shardproof.job.Job;
@@ -49,7 +50,10 @@ record Imports(Intake intake) {
                             () -> intake.admit(job, export.map())
                                     .thenCompose(
                                             admitted -> before == null ? Futures.done() : recallShelvedActs(before))
-                                    .thenCompose(recalled -> intake.offLoop(() -> owedBy(export, request.temporary())))
+                                    .thenCompose(recalled -> intake.offLoop(() -> {
+                                        keepKeys(request.temporary() ? null : before);
+                                        return owedBy(export, request.temporary());
+                                    }))
                                     .thenCompose(owed -> commit(caller, export, owed, request, name)))
                     .thenCompose(outcome -> intake.removals()
                             .sweep(job.name(), before != null && !before.runs().isEmpty())
@@ -90,6 +94,13 @@ record Imports(Intake intake) {
         return owed.remembering(shelvedIds(owed));
     }
 
+    /** A job without a release gives way to the bundle's, and its scratch goes. Its obligations stay, and need their key indexes. */
+    private void keepKeys(@Nullable JobState kept) {
+        if (kept != null && kept.lastReleases().isEmpty()) {
+            new KeyTransfer(intake.environment(), intake.ledger()).outlast(kept);
+        }
+    }
+
     /** Before format 10, only the volumes had the ids of shelved acts. */
     private CompletableFuture<Void> recallShelvedActs(JobState kept) {
         Custody custody = kept.custody();
@@ -119,7 +130,7 @@ record Imports(Intake intake) {
         if (!forked.isEmpty()) {
             throw new BadInputException("the job is restored, but the bundle and this ledger each have an erasure or a"
                     + " withdrawal that the other lacks, so the shards " + ShardSet.format(forked)
-                    + " pass no audit now. Carry out every erasure that `history` lists, see with"
+                    + " have no digest of what both leave. Withdraw an open erasure that should not stand, or else carry out every erasure that `history` lists, see with"
                     + " `audit --bundle` that no other tenant differs, and then run `" + ActAdvice.accept(forked)
                     + "`");
         }

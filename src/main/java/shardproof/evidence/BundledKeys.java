@@ -35,7 +35,7 @@ record BundledKeys(EvidenceFolder folder, JobExport export) {
         for (SourceKeys index : needed()) {
             List<Ref> further = index.runs().stream()
                     .filter(chosen::add)
-                    .filter(BundledKeys::canTravel)
+                    .filter(KeyTransfer::canTravel)
                     .toList();
             roomBytes -= bytesOf(further);
             for (Ref run : roomBytes < 0 ? List.<Ref>of() : further) {
@@ -91,10 +91,6 @@ record BundledKeys(EvidenceFolder folder, JobExport export) {
         EvidenceFolder.namedByContentIn(folder.keys())
                 .forEach(file -> files.put(file.getFileName().toString().substring(0, 2 * Sha256.BYTES), file));
         return files;
-    }
-
-    private static boolean canTravel(Ref run) {
-        return run.bytes() > 0 && run.bytes() <= KeyTransfer.MAX_RUN_BYTES;
     }
 
     private static long bytesOf(List<Ref> runs) {

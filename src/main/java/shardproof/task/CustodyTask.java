@@ -117,6 +117,10 @@ public sealed interface CustodyTask<R extends Result> extends Task<R> {
     record Unlinked(String node, List<Files> now, List<Page> released)
             implements CustodyTask<CustodyResult.Recognized> {}
 
+    /** Looks in {@code now} for all files of any of these spans, below another folder. It needs none of their pages. */
+    @JsonTypeName("renamed")
+    record Renamed(List<Span> spans, List<Files> now) implements CustodyTask<CustodyResult.Recognized> {}
+
     /** Some released files' fingerprints in the evidence area, and the spans of their pages. */
     record FingerprintsRef(String sha256, List<Span> spans) {}
 }

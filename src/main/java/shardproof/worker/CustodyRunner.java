@@ -19,6 +19,7 @@ final class CustodyRunner {
             case CustodyTask.FindTraits task -> new SourceInspection(context, manifests).traits(task);
             case CustodyTask.FindTables task -> new SourceInspection(context, manifests).tables(task);
             case CustodyTask.Remains task -> new SameFiles(context, manifests).remains(task);
+            case CustodyTask.Renamed task -> new RenamedPages(manifests).run(task);
             case CustodyTask.Unlinked task -> new Unlinks(context, manifests).run(task);
         };
     }

@@ -230,6 +230,7 @@ record Costs(Answers answers, double compression) {
                     ProbeTask.FindTwins _,
                     ProbeTask.FindCold _,
                     CustodyTask.FindTraits _,
+                    CustodyTask.Renamed _,
                     CustodyTask.Unlinked _ -> Cost.UNKNOWN;
             case CompareTask.Collect task -> onObjects(2L * task.leads().size(), 0);
             case ScanTask.Reread _, CompareTask.Decode _, CompareTask.SumLater _, CompareTask.NameKeys _ ->

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import shardproof.common.Json;
+import shardproof.control.release.Statements;
 import shardproof.control.runtime.Appender;
 import shardproof.control.runtime.Environment;
 import shardproof.control.runtime.Futures;
@@ -22,9 +23,11 @@ import shardproof.job.Selector;
 import shardproof.ledger.Command;
 import shardproof.ledger.Entry;
 import shardproof.ledger.ErasureCommand;
+import shardproof.ledger.JobState;
 import shardproof.ledger.Outcome;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Erasure;
+import shardproof.rules.custody.Obligation;
 import shardproof.store.Store;
 import shardproof.task.StoredSelector;
 import shardproof.workstore.Scratch;
@@ -71,8 +74,25 @@ record ErasureLog(Session session) {
             Set<String> closing =
                     new TreeSet<>(Maps.filterValues(finished, is -> is).keySet());
             copiesOf(_ -> true).filter(each -> !each.finished()).forEach(each -> closing.remove(each.id()));
+            copiesOf(_ -> true).filter(this::awaitsRestore).forEach(each -> closing.remove(each.id()));
             return close(List.copyOf(closing));
         });
+    }
+
+    /** Whether one of its jobs has not come back with it in a restore. A repeat of the erasure names the jobs anew. */
+    private boolean awaitsRestore(Erasure erasure) {
+        Act act = session.ledger.findAct(erasure.id());
+        return act != null
+                && erasure.checkByte() != null
+                && Statements.record(act).jobs().stream().anyMatch(name -> switch (session.ledger.find(name)) {
+                    case null -> !session.ledger.wasRemoved(name);
+                    case JobState job ->
+                        job.restored()
+                                && !job.custody().actIds().contains(erasure.id())
+                                && job.custody().open().stream()
+                                        .map(Obligation::id)
+                                        .anyMatch(act.obligations()::contains);
+                });
     }
 
     private Stream<Erasure> copiesOf(Predicate<String> jobs) {

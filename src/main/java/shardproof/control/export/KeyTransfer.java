@@ -2,13 +2,16 @@ package shardproof.control.export;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Optional;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
 import shardproof.common.BadInputException;
 import shardproof.common.Sha256;
 import shardproof.control.runtime.Environment;
+import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
+import shardproof.rules.custody.ProofRule;
 import shardproof.workstore.Ref;
 import shardproof.workstore.RestoredKeys;
 
@@ -40,6 +43,28 @@ public record KeyTransfer(Environment environment, Ledger ledger) {
         } catch (IOException e) {
             throw new UnavailableException(String.valueOf(e.getMessage()));
         }
+    }
+
+    /** Copies the runs that a job's obligations need out of its scratch, one at a time. */
+    public void outlast(JobState job) {
+        try {
+            for (Ref run : ProofRule.keptKeys(job.custody())
+                    .flatMap(index -> index.runs().stream())
+                    .filter(KeyTransfer::canTravel)
+                    .distinct()
+                    .toList()) {
+                Optional<byte[]> content = keys().find(job.context().id(), run);
+                if (content.isPresent()) {
+                    keys().put(run, content.get());
+                }
+            }
+        } catch (IOException e) {
+            throw new UnavailableException(String.valueOf(e.getMessage()));
+        }
+    }
+
+    public static boolean canTravel(Ref run) {
+        return run.bytes() > 0 && run.bytes() <= MAX_RUN_BYTES;
     }
 
     private RestoredKeys keys() {

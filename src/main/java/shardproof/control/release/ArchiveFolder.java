@@ -147,8 +147,13 @@ public final class ArchiveFolder {
                         List.copyOf(listing.chunks().get(FileRole.ARCHIVE)),
                         CustodyTask.Recognize.By.LOCAL_VERSION)
                 .ofCovered();
-        // A lost manifest must not stop the audit of an archive that has moved. The gate searches again.
-        return TaskFailures.ignore(session.run(task).thenApply(found -> releasedRefusals(found.paths())), List.of());
+        // Refusing for a lost manifest would stop the audit of any archive that has moved. The gate searches again, by
+        // age.
+        return TaskFailures.ifLost(
+                        session.run(task),
+                        () -> session.run(new CustodyTask.Renamed(
+                                pages.stream().map(Page::span).distinct().toList(), task.now())))
+                .thenApply(found -> releasedRefusals(found.paths()));
     }
 
     private static List<Refusal> releasedRefusals(List<String> paths) {

@@ -29,7 +29,7 @@ public final class RestoreRule {
     /**
      * What the job owes after the restore.
      *
-     * @param forked the shards in which each side has an act that the other lacks. They keep no remainder of either.
+     * @param forked the shards in which each side has an act that the other lacks
      */
     public record Joined(Custody custody, List<Integer> forked) {}
 
@@ -45,8 +45,7 @@ public final class RestoreRule {
             boolean bundleLeads = bundle.leads(shard);
             if (ledgerLeads && bundleLeads) {
                 forked.add(shard);
-                ledger.giveUp(shard);
-                bundle.giveUp(shard);
+                fork(ledger, bundle, shard);
             } else if (ledgerLeads) {
                 bundle.follow(ledger, shard);
             } else if (bundleLeads) {
@@ -55,7 +54,11 @@ public final class RestoreRule {
                 ledger.dropStaleRemainders(shard);
             }
         }
-        Custody joined = ledger.rest().union(bundle.rest()).pruned();
+        Set<String> overtaken = Sets.union(ledger.overtaken, bundle.overtaken);
+        Custody joined = ledger.rest()
+                .union(bundle.rest())
+                .pruned()
+                .replacingErasures(each -> overtaken.contains(each.id()) ? each.overtaken() : each);
         forked.removeIf(shard -> joined.open(shard).isEmpty());
         return new Joined(joined, List.copyOf(forked));
     }
@@ -94,6 +97,24 @@ public final class RestoreRule {
     public static boolean withdrawsOpenErasure(Act act, Custody custody) {
         return act.type() == Act.Type.WITHDRAW
                 && custody.erasures().stream().map(Erasure::id).anyMatch(act.obligations()::contains);
+    }
+
+    /** A side whose own erasures are all open may still withdraw them, and the other side's rows are then the right ones. */
+    private static void fork(Side ledger, Side bundle, int shard) {
+        if (!ledger.mayTakeBack(shard) && !bundle.mayTakeBack(shard)) {
+            ledger.giveUp(shard);
+            bundle.giveUp(shard);
+        } else if (!bundle.mayTakeBack(shard)) {
+            ledger.follow(bundle, shard);
+        } else if (!ledger.mayTakeBack(shard)) {
+            bundle.follow(ledger, shard);
+        }
+        // The other side's remainders still have their rows, so no digest shows that those are gone.
+        for (Side side : List.of(ledger, bundle)) {
+            side.further.stream()
+                    .filter(id -> concerns(side.custody, id, shard))
+                    .forEach(side.overtaken::add);
+        }
     }
 
     /** A generation of the bundle's ledger names another verdict here, which a withdrawal must not spare. */
@@ -164,6 +185,7 @@ public final class RestoreRule {
         /** The ids of the erasures that are withdrawn here, and which the other side has closed instead. */
         private final Set<String> undone;
 
+        private final Set<String> overtaken = new HashSet<>();
         private final Set<String> dropped = new HashSet<>();
         private final Set<String> outdated;
         private final Map<String, Home> homes = new HashMap<>();
@@ -185,6 +207,12 @@ public final class RestoreRule {
             // An erasure also takes rows from obligations that come while it is open, and its act names none of those.
             boolean unexplained = !remainders(custody, shard).equals(remainders(other, shard));
             return unexplained && (!undone.isEmpty() || (!further.isEmpty() && !isExplainedByOther(shard)));
+        }
+
+        boolean mayTakeBack(int shard) {
+            List<String> own =
+                    further.stream().filter(id -> concerns(custody, id, shard)).toList();
+            return undone.isEmpty() && !own.isEmpty() && own.stream().allMatch(id -> custody.erasure(id) != null);
         }
 
         /** Gives the shard up to the side that leads in it. */

@@ -1,0 +1,132 @@
+package shardproof.control;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How {@code stories-of-0.7.0.zip} came to be. Copy this class and {@link MemorySite} into a checkout of 0.7.0, run it with two empty
+ * folders, and pack the first. Each story goes on from the state that an earlier one has saved.
+ */
+record FormerStories(Path saved, Path scratch) {
+    private interface Story {
+        void play(MemorySite site) throws IOException;
+    }
+
+    static void main(String[] folders) throws IOException {
+        var stories = new FormerStories(Path.of(folders[0]), Path.of(folders[1]));
+        stories.tell("source-kept", null, site -> {
+            site.put("source", 1, 2, 3, 5);
+            site.put("archive", 1, 2, 3, 5);
+            site.gate(true, null);
+        });
+        stories.tell("released", "source-kept", site -> site.delete("source"));
+        stories.tellOfActs();
+        stories.tellOfRestores();
+    }
+
+    private void tellOfActs() throws IOException {
+        tell("erased-after-top-up", "released", site -> {
+            site.putLate(1);
+            site.gate(true, null);
+            site.delete("source");
+            eraseAndDelete(site, 1);
+        });
+        tell("accepted", "released", site -> lose(site, 5));
+        tell("mended", "accepted", site -> mend(site, 5));
+        tell("mended-beside-erasure", "accepted", site -> {
+            site.erase(2);
+            mend(site, 5);
+        });
+        tell("mended-beside-closed-erasure", "mended-beside-erasure", site -> {
+            site.delete("archive/2-");
+            site.audit();
+        });
+        tell("mended-in-vain", "released", site -> {
+            site.putLate(1);
+            site.verify();
+            lose(site, 5);
+            mend(site, 5);
+        });
+        tell("shelved", "source-kept", site -> {
+            eraseAndDelete(site, 5);
+            IntStream.range(100, 132).forEach(site::erase);
+        });
+        tell("shelved-twin", "source-kept", site -> {
+            site.erase(5);
+            site.withdraw(site.erase(5));
+            site.delete("archive/5-");
+            site.audit();
+            IntStream.range(100, 132).forEach(site::erase);
+        });
+    }
+
+    private void tellOfRestores() throws IOException {
+        tell("mixed-acceptances", "accepted", site -> {
+            site.put("archive", 5);
+            site.restore(exportOf("mended"));
+            site.erase(100);
+        });
+        tell("announced", "source-kept", site -> Files.writeString(scratch.resolve("id"), site.erase(5)));
+        tell("withdrawn", "announced", site -> site.withdraw(Files.readString(scratch.resolve("id"))));
+        tell("erased-after-withdrawal", "withdrawn", site -> eraseAndDelete(site, 2));
+        tell("mixed-withdrawal", "announced", site -> {
+            site.delete("archive/5-");
+            site.audit();
+            site.restore(exportOf("withdrawn"));
+            eraseAndDelete(site, 2);
+        });
+        tell("checked", "released", site -> {
+            site.putLate(1);
+            site.gate(false, null);
+        });
+        tell("grown", "checked", site -> {
+            site.putLate(5);
+            site.gate(false, null);
+            site.putLate(2);
+            site.verify();
+        });
+        tell("mixed-verdicts", "checked", site -> {
+            for (int tenant : new int[] {3, 6}) {
+                site.putLate(tenant);
+                site.verify();
+            }
+            site.restore(exportOf("grown"));
+        });
+        tell("moved", "released", site -> {
+            site.put("cold", 1, 2, 3, 5);
+            site.moveTo("cold");
+            site.verify();
+        });
+        tell("moved-back", "moved", MemorySite::verify);
+    }
+
+    private void tell(String name, @Nullable String after, Story story) throws IOException {
+        try (var site = new MemorySite(scratch.resolve(name), after == null ? null : saved.resolve(after))) {
+            story.play(site);
+            site.save(saved.resolve(name));
+        }
+    }
+
+    private byte[] exportOf(String story) throws IOException {
+        return Files.readAllBytes(saved.resolve(story).resolve("export.json"));
+    }
+
+    private static void eraseAndDelete(MemorySite site, int tenant) {
+        site.erase(tenant);
+        site.delete("archive/" + tenant + "-");
+        site.audit();
+    }
+
+    private static void lose(MemorySite site, int tenant) {
+        site.delete("archive/" + tenant + "-");
+        site.accept();
+    }
+
+    private static void mend(MemorySite site, int tenant) {
+        site.put("archive", tenant);
+        site.accept();
+    }
+}
