@@ -2,6 +2,7 @@ package shardproof.api;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
@@ -24,12 +25,26 @@ public interface Reply {
      * An act, or why it is refused.
      *
      * @param signed the act's DSSE envelope, as text; null after a dry run
+     * @param warnings what the operator has yet to do or to know
      */
     record Acted(
             @Nullable Code code,
             @Nullable String refusal,
             @Nullable ActRecord act,
-            @Nullable String signed) {
+            @Nullable String signed,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {
+        public Acted {
+            warnings = List.copyOf(requireNonNullElse(warnings, List.of()));
+        }
+
+        public Acted(@Nullable Code code, @Nullable String refusal, @Nullable ActRecord act, @Nullable String signed) {
+            this(code, refusal, act, signed, List.of());
+        }
+
+        public Acted warning(List<String> more) {
+            return new Acted(code, refusal, act, signed, Stream.concat(warnings.stream(), more.stream()).toList());
+        }
+
         public static Acted refused(Refusal refusal) {
             return new Acted(refusal.code(), refusal.reason(), null, null);
         }

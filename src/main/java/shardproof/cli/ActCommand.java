@@ -61,10 +61,12 @@ abstract class ActCommand extends Subcommand {
         }
         if (json) {
             JsonOutput.print(out(), act);
+            acted.warnings().forEach(this::remark);
         } else {
             say((dryRun ? "A dry run, so nothing is recorded: " : "Act " + act.id() + " is recorded: ")
                     + Text.act(act));
             details(act, service).forEach(this::say);
+            acted.warnings().forEach(this::say);
         }
         if (evidence != null) {
             remark("Saved " + evidence.saveAct(acted));

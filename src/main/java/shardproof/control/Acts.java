@@ -2,6 +2,8 @@ package shardproof.control;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import shardproof.rules.custody.WithdrawalRule;
+import java.util.Optional;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import java.time.LocalDate;
@@ -47,7 +49,13 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
         String id = idOf(name);
         Act earlier = ledger.findAct(id);
         if (ledger.knowsAct(id)) {
-            return completedFuture(earlier == null ? EarlierActs.ANSWERED : recorded(earlier));
+            return earlier == null ? completedFuture(EarlierActs.ANSWERED) : finish(caller, earlier);
+        }
+        if (request instanceof Request.Withdraw && request.shards().isEmpty() && !request.ids().isEmpty() && !request.dryRun()) {
+            Optional<Act> repeated = new WithdrawalRule(ledger.custodies()).repeatedBy(request.ids());
+            if (repeated.isPresent() && ledger.knowsAct(request.ids().getFirst())) {
+                return finish(caller, repeated.get());
+            }
         }
         if (request.ids().stream()
                 .flatMap(each -> Stream.ofNullable(ledger.findAct(each)))
@@ -91,21 +99,22 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
         String job = named == null || Statements.record(acts.getFirst()).jobs().contains(named)
                 ? acts.getFirst().job()
                 : named;
+        var rule = new WithdrawalRule(ledger.custodies());
+        List<String> twins = rule.withTwins(List.of(ids.getFirst()));
         if (request instanceof Request.Retire
                 || !request.shards().isEmpty()
                 || acts.size() < ids.size()
-                || acts.stream()
-                        .anyMatch(act ->
-                                act.type() != Act.Type.ERASE || !act.job().equals(job))) {
+                || acts.stream().anyMatch(act -> act.type() != Act.Type.ERASE)
+                || !acts.getFirst().job().equals(job)
+                || acts.stream().anyMatch(act -> !act.job().equals(job) && !twins.contains(act.id()))) {
             throw new BadInputException(
                     "only withdraw takes an erasure's id, and only with other erasures of the job that announced it");
         }
-        for (String id : ids) {
-            if (!ErasureRule.isOpenForAll(id, ledger.custodies())) {
-                return completedFuture(Reply.Acted.refused(new Refusal(
-                        Code.NOTHING_OWED, "the erasure " + id + " is no longer open, so it cannot be withdrawn")));
-            }
+        Refusal refusal = rule.refusal(ids);
+        if (refusal != null) {
+            return completedFuture(Reply.Acted.refused(refusal));
         }
+        List<String> warnings = rule.warnings(ids);
         List<ActRecord> records = Lists.transform(acts, Statements::record);
         Command.Stamp stamp = environment.stamp(caller.name());
         Act act = ActRule.act(
@@ -114,14 +123,19 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
                 records.stream().flatMap(each -> each.columns().stream()).toList(),
                 records.stream().mapToLong(ActRecord::rows).sum(),
                 List.of());
-        return commit(caller, request, name, act)
-                .thenCompose(acted -> acted.signed() == null
-                        ? completedFuture(acted)
-                        // The act stands even if its selector cannot be deleted now.
-                        : removals.sweep(job, false)
-                                .exceptionally(_ -> null)
-                                .thenCompose(swept -> erasing.catchUp(caller))
-                                .thenApply(done -> acted));
+        return commit(caller, request, name, act).thenApply(acted -> acted.warning(warnings));
+    }
+
+    /** Does what follows the entry of an act that ends erasures. Every repeat does it too, since the first request may have been cut off. */
+    private CompletableFuture<Reply.Acted> finish(Caller caller, Act act) {
+        if (ledger.custodies().stream().anyMatch(custody -> !custody.subjectsOf(act).isEmpty())) {
+            return completedFuture(recorded(act));
+        }
+        // The act stands even if a selector cannot be deleted now.
+        return removals.sweep(act.job(), false)
+                .exceptionally(_ -> null)
+                .thenCompose(swept -> erasing.catchUp(caller, act.id()))
+                .thenApply(recorded(act)::warning);
     }
 
     private String idOf(@Nullable String name) {
@@ -139,7 +153,7 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
                 .thenCompose(outcome -> outcome.effect() == Outcome.Effect.UNMET
                         // Another act has ended some of them meanwhile.
                         ? end(caller, request, name)
-                        : completedFuture(recorded(act)));
+                        : finish(caller, act));
     }
 
     private Reply.Acted recorded(Act act) {

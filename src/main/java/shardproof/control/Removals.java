@@ -1,5 +1,7 @@
 package shardproof.control;
 
+import com.google.common.collect.Maps;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +29,9 @@ record Removals(Environment environment, Ledger ledger, Log log, Alarms alarms) 
 
     private static final int SWEEP_TICKS = 10 * Environment.TICKS_PER_SECOND;
 
+    /** How long a paused leader may take to wake, and finish a write that it had begun. */
+    private static final long LATE_WRITE_TICKS = Duration.ofDays(1).toSeconds() * Environment.TICKS_PER_SECOND;
+
     /** A repeat succeeds, and leaves alone a job that has taken the name since the {@code request} first came. */
     CompletableFuture<Void> remove(String job, @Nullable Act withdrawal, @Nullable String request) {
         if (ledger.answerTo(request) != null) {
@@ -53,44 +58,61 @@ record Removals(Environment environment, Ledger ledger, Log log, Alarms alarms) 
      * @param busy whether workers may still have their tasks
      */
     CompletableFuture<Void> sweep(String job, boolean busy) {
-        List<String> ids = ledger.unswept().entrySet().stream()
-                .filter(gone -> gone.getValue().equals(job))
-                .map(Map.Entry::getKey)
-                .toList();
+        List<String> ids = idsOf(job);
         return (busy && !ids.isEmpty() ? alarms.after(DROP_TICKS) : Futures.done())
                 .thenCompose(quiet -> Futures.inTurn(ids, this::deleteScratch));
     }
 
     /** Finishes, in the background, what earlier leaders left, and from then on whatever this one fails to delete. */
     void resume(boolean busy) {
-        keepSweeping(_ -> true, busy);
+        keepSweeping(busy);
+        for (String folder : idsOf(ErasureCommand.StageSelector.OWNER)) {
+            keepDeleting(folder, alarms.ticks() + (busy ? LATE_WRITE_TICKS : 0));
+        }
     }
 
-    private void keepSweeping(Predicate<String> owners, boolean busy) {
+    private void keepSweeping(boolean busy) {
         var _ = Futures.each(
                         ledger.unswept().values().stream()
                                 .distinct()
-                                .filter(owners)
+                                // An erasure may be about to open with a selector that this leader has staged.
+                                .filter(owner -> !owner.equals(ErasureCommand.StageSelector.OWNER))
                                 .toList(),
-                        job -> sweep(job, busy).exceptionally(failure -> {
-                            LoggerFactory.getLogger(Removals.class)
-                                    .info(
-                                            "Some scratch of {} stays: {}",
-                                            job,
-                                            Futures.cause(failure).getMessage());
-                            return null;
-                        }))
+                        job -> logged(job, sweep(job, busy)))
                 .thenCompose(tried -> alarms.after(SWEEP_TICKS))
-                // An erasure may be about to open with a selector that this leader has staged.
-                .thenRun(() -> keepSweeping(owner -> !owner.equals(ErasureCommand.StageSelector.OWNER), true));
+                .thenRun(() -> keepSweeping(true));
+    }
+
+    /** Deletes a selector that an earlier leader has staged. That leader may yet write it, so the ledger keeps the folder until the given tick. */
+    private void keepDeleting(String folder, long untilTicks) {
+        var _ = logged(ErasureCommand.StageSelector.OWNER, alarms.ticks() < untilTicks ? empty(folder) : deleteScratch(folder))
+                .thenCompose(tried -> alarms.after(SWEEP_TICKS))
+                .thenRun(() -> {
+                    if (ledger.unswept().containsKey(folder)) {
+                        keepDeleting(folder, untilTicks);
+                    }
+                });
+    }
+
+    private static CompletableFuture<Void> logged(String owner, CompletableFuture<Void> deletion) {
+        return deletion.exceptionally(failure -> {
+            LoggerFactory.getLogger(Removals.class).info("Some scratch of {} stays: {}", owner, Futures.cause(failure).getMessage());
+            return null;
+        });
+    }
+
+    private List<String> idsOf(String owner) {
+        return List.copyOf(Maps.filterValues(ledger.unswept(), owner::equals).keySet());
     }
 
     private CompletableFuture<Void> deleteScratch(String id) {
-        return environment
-                .onLoop(CompletableFuture.supplyAsync(
+        return empty(id).thenCompose(deleted -> append(Entry.of(new Command.Swept(id))));
+    }
+
+    private CompletableFuture<Void> empty(String id) {
+        return environment.onLoop(CompletableFuture.runAsync(
                         () -> ScratchRemoval.run(environment.store(), environment.workFolder(), id),
-                        environment.readers()))
-                .thenCompose(deleted -> append(Entry.of(new Command.Swept(id))));
+                        environment.readers()));
     }
 
     private CompletableFuture<Void> append(Entry entry) {

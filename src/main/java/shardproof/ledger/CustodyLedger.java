@@ -301,6 +301,11 @@ final class CustodyLedger {
                             ? each.announcedAgain()
                             : command.overtaken().contains(each.id()) ? each.overtaken() : each));
         }
+        Erasure opened = command.opened();
+        if (opened != null && !opened.twins().isEmpty()) {
+            changeAll(custody -> custody.replacingErasures(
+                    each -> opened.twins().contains(each.id()) ? each.withTwins(Set.of(opened.id())) : each));
+        }
         spreadErasures();
         return Outcome.APPLIED;
     }

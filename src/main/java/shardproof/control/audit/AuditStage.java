@@ -3,6 +3,9 @@ package shardproof.control.audit;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import shardproof.rules.custody.WithdrawalRule;
+import shardproof.rules.custody.Remainder;
+import shardproof.rules.custody.Erasure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -94,7 +97,7 @@ public final class AuditStage {
                 : List.of();
     }
 
-    /** It ends well whatever trouble its tasks have. Files that change and objects that are lost leave it open. */
+    /** It ends well whatever trouble its tasks have. Files that change, objects that are lost and erasures that are withdrawn leave it open. */
     public CompletableFuture<Void> examine(ScanStage sides, CompletableFuture<ArchiveProofs> proofs) {
         seen = null;
         unread = null;
@@ -104,7 +107,7 @@ public final class AuditStage {
         return gone.thenAccept(found -> vanished = found)
                 .thenCompose(listed -> proofs)
                 .thenCompose(archive -> look(sides, archive))
-                .thenAccept(found -> seen = found)
+                .thenAccept(found -> seen = session.state().temporary() || withdrawnSince(found.custody()).findAny().isEmpty() ? found : null)
                 .exceptionally(failure -> {
                     if (TaskFailedException.of(failure) instanceof Result.Refused refused
                             && !LiveArchive.fileVanished(refused)) {
@@ -221,13 +224,25 @@ public final class AuditStage {
                     Objects.requireNonNullElseGet(
                             unread, () -> new Refusal(Code.TRY_AGAIN, Objects.toString(note, "nothing was read"))));
         }
-        return AuditRule.decide(
+        Finding found = AuditRule.decide(
                 last.rows(shard),
                 new AuditRule.Facts(
                         unaccounted != null ? unaccounted : last.doubt(shard),
                         last.expiring(shard),
                         Lifetime.audited(session.job, custody, shard).until(),
                         objection(shard, last)));
+        // A temporary job keeps the obligations that it began with, so no further round could help it.
+        return withdrawnSince(custody)
+                .filter(id -> found.verdict() != Verdict.VERIFIED && custody.lineage(custody.open(shard)).stream().anyMatch(each -> Remainder.of(each).erasures().contains(id)))
+                .findFirst()
+                .map(id -> Finding.refused(shard, new Refusal(Code.TRY_AGAIN, "the erasure " + id + " has been withdrawn meanwhile; audit again, or save a new bundle and audit that")))
+                .orElse(found);
+    }
+
+    /** The selectors of these erasures are gone, without which their remainders may not be found. */
+    private Stream<String> withdrawnSince(Custody examined) {
+        var rule = new WithdrawalRule(List.of(kept().custody()));
+        return examined.erasures().stream().map(Erasure::id).filter(id -> rule.withdrawalOf(id).isPresent());
     }
 
     /** A released shard's own verdict also knows what is wrong with the source files that are left. */

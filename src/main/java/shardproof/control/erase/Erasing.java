@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayList;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.util.Collection;
@@ -82,18 +83,23 @@ public record Erasing(
                         "the job file has another archive or other terms than the job that was verified; verify with it first");
     }
 
-    /** Has each job with an open erasure make the remainders that it lacks, as after the withdrawal of another. */
-    public CompletableFuture<Void> catchUp(Caller caller) {
+    /** Makes again the remainders of other open erasures that a withdrawal has dropped. It warns of each job for which that fails. */
+    public CompletableFuture<List<String>> catchUp(Caller caller, String withdrawal) {
+        List<String> warnings = new ArrayList<>();
         return Futures.inTurn(
                 ledger.states().stream()
-                        .filter(job ->
-                                !job.temporary() && !job.custody().erasures().isEmpty())
+                        .filter(job -> !job.temporary() && !job.custody().erasures().isEmpty() && job.custody().act(withdrawal) != null)
                         .map(job -> job.job().name())
                         .toList(),
-                // The next run does the same, so a failure here costs nothing.
-                job -> look(job, caller, true, _ -> Futures.done())
-                        .handle((_, _) -> true)
-                        .thenRun(() -> {}));
+                job -> upkeep(job, caller, 1).exceptionally(_ -> {
+                    warnings.add("The archive of the job " + job + " could not be read. Audit that job before you carry out its other open erasures.");
+                    return null;
+                })).thenApply(done -> warnings);
+    }
+
+    private CompletableFuture<Void> upkeep(String job, Caller caller, int attempt) {
+        CompletableFuture<Void> look = look(job, caller, true, _ -> Futures.done());
+        return look.exceptionallyCompose(failure -> attempt < MAX_ATTEMPTS && answerTo(failure).isEmpty() ? upkeep(job, caller, attempt + 1) : look);
     }
 
     private CompletableFuture<Reply.Acted> attempt(
@@ -273,6 +279,8 @@ public record Erasing(
         }
         caller.requireWaiting();
         total.submitted = true;
+        var repeats = new Repeats(ledger, Statements.record(act));
+        List<String> warnings = request.gone() ? repeats.warningsOfAcceptance() : List.of();
         var command = new ErasureCommand.Subtract(
                 total.fence,
                 act,
@@ -283,7 +291,7 @@ public record Erasing(
                                 job,
                                 session.state().home(null),
                                 requireNonNull(request.selection()),
-                                total.hasUnowedRows()),
+                                total.hasUnowedRows()).withTwins(repeats.twins(total, !request.selection().set().isEmpty())),
                 List.copyOf(Sets.union(Set.of(job), total.sharers)),
                 total.remainders,
                 total.outdated,
@@ -298,7 +306,7 @@ public record Erasing(
                                 .thenCompose(noted -> new ActShelf(session).tidy())
                                 // A repeat of the request may have come first, and then this entry has changed nothing.
                                 .thenApply(tidied -> Optional.of(Statements.sign(
-                                        Statements.signingKey(ledger), requireNonNullElse(ledger.findAct(id), act))))
+                                        Statements.signingKey(ledger), requireNonNullElse(ledger.findAct(id), act)).warning(warnings)))
                         : completedFuture(Optional.empty()));
     }
 

@@ -2,6 +2,7 @@ package shardproof.rules.custody;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Sets;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.ImmutableSortedSet;
@@ -23,6 +24,7 @@ import shardproof.task.StoredSelector;
  * @param checkByte {@link Selection#checkByte}, until it has been announced again
  * @param needsSelector whether no digest shows when its rows are gone, since nobody owes some, or a later act could not apply it. If
  *     the selector is lost, it then stays open until it has been announced again.
+ * @param twins the ids of the erasures that may have the same selection, since one of the two came when the other's selector was lost
  */
 public record Erasure(
         StoredSelector selector,
@@ -33,8 +35,10 @@ public record Erasure(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean finished,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> outdates,
         @Nullable Integer checkByte,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean needsSelector) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean needsSelector,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> twins) {
     public Erasure {
+        twins = ImmutableSortedSet.copyOf(requireNonNullElse(twins, Set.<String>of()));
         verifiedBefore = ImmutableSortedMap.copyOf(verifiedBefore);
         outdates = ImmutableSortedSet.copyOf(requireNonNullElse(outdates, Set.<String>of()));
     }
@@ -42,7 +46,7 @@ public record Erasure(
     /** {@code unowed} tells whether it selects rows that no obligation has. */
     public static Erasure announced(StoredSelector selector, String job, Home archive, Selection rows, boolean unowed) {
         return new Erasure(
-                selector, job, archive, !rows.set().isEmpty(), Map.of(), false, Set.of(), rows.checkByte(), unowed);
+                selector, job, archive, !rows.set().isEmpty(), Map.of(), false, Set.of(), rows.checkByte(), unowed, Set.of());
     }
 
     /** That of its act. */
@@ -52,21 +56,25 @@ public record Erasure(
 
     /** The copy that a further job keeps. */
     public Erasure with(Map<Integer, Long> verified) {
-        return new Erasure(selector, job, archive, redacts, verified, false, Set.of(), checkByte, needsSelector);
+        return new Erasure(selector, job, archive, redacts, verified, false, Set.of(), checkByte, needsSelector, twins);
     }
 
     public Erasure withFinished(boolean now, Set<String> outdated) {
-        return new Erasure(selector, job, archive, redacts, verifiedBefore, now, outdated, checkByte, needsSelector);
+        return new Erasure(selector, job, archive, redacts, verifiedBefore, now, outdated, checkByte, needsSelector, twins);
+    }
+
+    public Erasure withTwins(Set<String> more) {
+        return new Erasure(selector, job, archive, redacts, verifiedBefore, finished, outdates, checkByte, needsSelector, Sets.union(twins, more));
     }
 
     /** Once a later erasure of the same rows answers for them. */
     public Erasure announcedAgain() {
-        return new Erasure(selector, job, archive, redacts, verifiedBefore, finished, outdates, null, false);
+        return new Erasure(selector, job, archive, redacts, verifiedBefore, finished, outdates, null, false, twins);
     }
 
     /** Once another act has made remainders without its selector. It does not wait for a repeat that it could not recognise. */
     public Erasure overtaken() {
         return new Erasure(
-                selector, job, archive, redacts, verifiedBefore, finished, outdates, checkByte, checkByte != null);
+                selector, job, archive, redacts, verifiedBefore, finished, outdates, checkByte, checkByte != null, twins);
     }
 }

@@ -1,0 +1,73 @@
+package shardproof.rules.custody;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.graph.Traverser;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
+
+/** Which erasures can be withdrawn, so that all of their rows are owed again. */
+public record WithdrawalRule(List<Custody> custodies) {
+    /** The act that has withdrawn the erasure. */
+    public Optional<Act> withdrawalOf(String erasure) {
+        return custodies.stream()
+                .flatMap(custody -> custody.acts().stream())
+                .filter(act -> act.type() == Act.Type.WITHDRAW && act.obligations().contains(erasure))
+                .findFirst();
+    }
+
+    /** The act that has withdrawn all of these. A job that was restored since may have one open again. */
+    public Optional<Act> repeatedBy(List<String> ids) {
+        return withdrawalOf(ids.getFirst())
+                .filter(act -> act.obligations().containsAll(ids)
+                        && ids.stream().flatMap(this::copiesOf).findAny().isEmpty());
+    }
+
+    /** These erasures, and then their {@link Erasure#twins}, directly or not. */
+    public List<String> withTwins(List<String> ids) {
+        return ImmutableList.copyOf(Traverser.<String>forGraph(id ->
+                        copiesOf(id).flatMap(copy -> copy.twins().stream()).toList())
+                .breadthFirst(ids));
+    }
+
+    /** Null if one act may withdraw just these. */
+    public @Nullable Refusal refusal(List<String> ids) {
+        for (String id : ids) {
+            if (!isOpen(id)) {
+                return new Refusal(
+                        Code.NOTHING_OWED,
+                        "the erasure " + id
+                                + withdrawalOf(id)
+                                        .map(act -> " has been withdrawn already, by the act " + act.id())
+                                        .orElse(" has closed, so it cannot be withdrawn"));
+            }
+        }
+        List<String> all = withTwins(ids).stream().filter(this::isOpen).toList();
+        return ids.containsAll(all)
+                ? null
+                : new Refusal(
+                        Code.ERASURE_OPEN,
+                        "an erasure was announced again after its values were lost, so the erasure " + all.getLast()
+                                + " may free the same rows. Withdraw them together: " + ActAdvice.withdraw(all));
+    }
+
+    /** Names the twins that have closed, and so stand whatever becomes of these. */
+    public List<String> warnings(List<String> ids) {
+        return withTwins(ids).stream()
+                .filter(id -> !isOpen(id) && withdrawalOf(id).isEmpty())
+                .map(id -> "The erasure " + id + " has closed, and may have freed the same rows for good."
+                        + " To have them owed again, put them back and accept their shards with erase --gone.")
+                .toList();
+    }
+
+    private boolean isOpen(String erasure) {
+        return ErasureRule.isOpenForAll(erasure, custodies);
+    }
+
+    private Stream<Erasure> copiesOf(String erasure) {
+        return custodies.stream().flatMap(custody -> Stream.ofNullable(custody.erasure(erasure)));
+    }
+}

@@ -1,0 +1,128 @@
+package shardproof.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.control.Site.archive;
+
+import shardproof.ledger.ErasureCommand;
+import shardproof.ledger.Command;
+import java.util.Set;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.JobStatus;
+import shardproof.api.Reply;
+import shardproof.api.Request;
+import shardproof.certificate.ActRecord;
+import shardproof.common.Code;
+
+
+/** An act has its whole effect although it is cut off and repeated, or comes in the middle of an audit. */
+class InterruptedActTest extends OnErasures {
+    @ParameterizedTest
+    @CsvSource({"1, 3", "1, 1", "2, 3"})
+    void anErasureIsWithdrawnOnlyWithThoseThatRepeatedItAfterItsValuesWereLost(int repeats, int rowsLeft) throws Exception {
+        releaseAll();
+        List<String> ids = new ArrayList<>(List.of(erase(tenants(3)).id()));
+        site.write(archive(3), Row.range(3, 1, rowsLeft));
+        for (int repeat = 0; repeat < repeats; repeat++) {
+            site.delete("state/work/scratch");
+            ids.add(erase(tenants(3)).id());
+        }
+        recorded(withdraw(erase(tenants(4))));
+
+        for (String id : ids) {
+            Reply.Acted alone = site.call(withdrawal(List.of(id)));
+            assertThat(alone.code()).isEqualTo(Code.ERASURE_OPEN);
+            assertThat(alone.refusal()).contains(ids);
+        }
+        recorded(site.call(withdrawal(ids)));
+
+        site.write(archive(3), Row.all(3));
+        passes();
+        site.delete(archive(3));
+        assertThat(damaged()).containsExactly("3 3 0");
+    }
+
+    @Test
+    void soIsOneWithoutACheckByteAsVersion070LeftIt() throws Exception {
+        releaseAll();
+        String first = erase(tenants(3)).id();
+        site.append(new ErasureCommand.Subtract(ledger().fence().obligations(), null, null, List.of(), List.of(), Set.of(), Set.of(first), Set.of(), new Command.Stamp("test", "2027-01-01T00:00:00Z")));
+        assertThat(ledger().state("notes").custody().erasure(first).checkByte()).isNull();
+        site.delete("state/work/scratch");
+        recorded(withdraw(erase(tenants(4))));
+        ActRecord repeat = erase(tenants(3));
+
+        assertThat(withdraw(repeat).code()).isEqualTo(Code.ERASURE_OPEN);
+        recorded(site.call(withdrawal(List.of(repeat.id(), first))));
+        passes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRepeatedWithdrawalGetsItsActAndMakesTheRemaindersOfOtherErasures(boolean keyed) throws Exception {
+        releaseAll();
+        ActRecord mistake = erase(setting(tenants(3), "body", null));
+        site.write(archive(3), Row.all(3).stream().map(row -> row.id() == 1 ? row.withBody(null) : row).toList());
+        erase(tenants(3));
+        site.write(archive(3), Row.all(3));
+        Request.Withdraw plain = withdrawal(List.of(mistake.id()));
+        Request<Reply.Acted> request = keyed ? new Request.Named<>("ticket", plain) : plain;
+
+        site.move("archive", "unmounted");
+        Reply.Acted first = site.call(request);
+        site.move("unmounted", "archive");
+        Reply.Acted second = site.call(request);
+
+        assertThat(recorded(second)).isEqualTo(recorded(first));
+        site.delete(archive(3));
+        passes();
+        assertThat(first.warnings()).singleElement().asString().contains("notes");
+        assertThat(second.warnings()).isEmpty();
+    }
+
+    @Test
+    void aRepeatedAcceptanceNamesTheLossThatTheFirstHasAccepted() throws Exception {
+        releaseAll();
+        assertThat(ask(null, true, false, 0).warnings()).isEmpty();
+        site.delete(archive(3));
+        Reply.Acted first = ask(null, true, false, 0);
+
+        assertThat(first.warnings()).isEmpty();
+        assertThat(ask(null, true, false, 0).warnings()).singleElement().asString().contains(recorded(first).id());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false, 0 VERIFIED", "true, false, 0 VERIFIED", "true, true, 0 try-again"})
+    void aWithdrawalDuringAnAuditIsNoLoss(boolean released, boolean detached, String finding) throws Exception {
+        site.verify();
+        var _ = released ? site.deletable(0) : site.certificate(0);
+        ActRecord mistake = erase(tenants(0));
+        erase(tenants(3));
+        site.write(archive(3), Row.range(3, 1, 1));
+        var withdrawn = new CompletableFuture<Reply.Acted>();
+        String folder = ledger().state("notes").custody().erasure(mistake.id()).selector().folder();
+        var selector = site.filesBelow("state/work/scratch/" + folder).getFirst();
+        site.store.once(WatchedStore.Moment.BEFORE_READ, "archive/", 1, () -> {
+            withdrawn.completeAsync(() -> withdraw(mistake), Thread::startVirtualThread);
+            Site.await(() -> !Files.exists(selector));
+        });
+
+        Reply.Auditing audit = site.call(new Request.Audit(site.job(), null, List.of(0), detached));
+        var status = new Request.Status(audit.job().name(), null, null, false);
+        Site.await(() -> site.call(status).finishedRun() >= audit.run());
+
+        recorded(withdrawn.get());
+        JobStatus ended = site.call(status);
+        assertThat(Auditor.findings(ended)).containsExactly(finding);
+    }
+
+    private static Request.Withdraw withdrawal(List<String> ids) {
+        return new Request.Withdraw(null, List.of(), ids, "a mistake", false);
+    }
+}
