@@ -2,11 +2,11 @@ package shardproof.api;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.certificate.ActRecord;
 import shardproof.common.Code;
@@ -42,7 +42,12 @@ public interface Reply {
         }
 
         public Acted warning(List<String> more) {
-            return new Acted(code, refusal, act, signed, Stream.concat(warnings.stream(), more.stream()).toList());
+            return new Acted(
+                    code,
+                    refusal,
+                    act,
+                    signed,
+                    Stream.concat(warnings.stream(), more.stream()).toList());
         }
 
         public static Acted refused(Refusal refusal) {

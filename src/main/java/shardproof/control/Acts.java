@@ -2,12 +2,11 @@ package shardproof.control;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import shardproof.rules.custody.WithdrawalRule;
-import java.util.Optional;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +15,6 @@ import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.certificate.ActRecord;
 import shardproof.common.BadInputException;
-import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.erase.EarlierActs;
 import shardproof.control.erase.Erasing;
@@ -32,10 +30,10 @@ import shardproof.log.Log;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.ActRule;
 import shardproof.rules.custody.Custody;
-import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.ObligationText;
+import shardproof.rules.custody.WithdrawalRule;
 
 /** Records the acts by which an operator ends obligations or erases rows. Used only on the leader's loop. */
 record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Removals removals) {
@@ -51,7 +49,10 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
         if (ledger.knowsAct(id)) {
             return earlier == null ? completedFuture(EarlierActs.ANSWERED) : finish(caller, earlier);
         }
-        if (request instanceof Request.Withdraw && request.shards().isEmpty() && !request.ids().isEmpty() && !request.dryRun()) {
+        if (request instanceof Request.Withdraw
+                && request.shards().isEmpty()
+                && !request.ids().isEmpty()
+                && !request.dryRun()) {
             Optional<Act> repeated = new WithdrawalRule(ledger.custodies()).repeatedBy(request.ids());
             if (repeated.isPresent() && ledger.knowsAct(request.ids().getFirst())) {
                 return finish(caller, repeated.get());
@@ -128,7 +129,8 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
 
     /** Does what follows the entry of an act that ends erasures. Every repeat does it too, since the first request may have been cut off. */
     private CompletableFuture<Reply.Acted> finish(Caller caller, Act act) {
-        if (ledger.custodies().stream().anyMatch(custody -> !custody.subjectsOf(act).isEmpty())) {
+        if (ledger.custodies().stream()
+                .anyMatch(custody -> !custody.subjectsOf(act).isEmpty())) {
             return completedFuture(recorded(act));
         }
         // The act stands even if a selector cannot be deleted now.

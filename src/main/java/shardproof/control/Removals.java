@@ -3,9 +3,7 @@ package shardproof.control;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import shardproof.control.runtime.Alarms;
@@ -85,7 +83,9 @@ record Removals(Environment environment, Ledger ledger, Log log, Alarms alarms) 
 
     /** Deletes a selector that an earlier leader has staged. That leader may yet write it, so the ledger keeps the folder until the given tick. */
     private void keepDeleting(String folder, long untilTicks) {
-        var _ = logged(ErasureCommand.StageSelector.OWNER, alarms.ticks() < untilTicks ? empty(folder) : deleteScratch(folder))
+        var _ = logged(
+                        ErasureCommand.StageSelector.OWNER,
+                        alarms.ticks() < untilTicks ? empty(folder) : deleteScratch(folder))
                 .thenCompose(tried -> alarms.after(SWEEP_TICKS))
                 .thenRun(() -> {
                     if (ledger.unswept().containsKey(folder)) {
@@ -96,7 +96,11 @@ record Removals(Environment environment, Ledger ledger, Log log, Alarms alarms) 
 
     private static CompletableFuture<Void> logged(String owner, CompletableFuture<Void> deletion) {
         return deletion.exceptionally(failure -> {
-            LoggerFactory.getLogger(Removals.class).info("Some scratch of {} stays: {}", owner, Futures.cause(failure).getMessage());
+            LoggerFactory.getLogger(Removals.class)
+                    .info(
+                            "Some scratch of {} stays: {}",
+                            owner,
+                            Futures.cause(failure).getMessage());
             return null;
         });
     }
@@ -111,8 +115,7 @@ record Removals(Environment environment, Ledger ledger, Log log, Alarms alarms) 
 
     private CompletableFuture<Void> empty(String id) {
         return environment.onLoop(CompletableFuture.runAsync(
-                        () -> ScratchRemoval.run(environment.store(), environment.workFolder(), id),
-                        environment.readers()));
+                () -> ScratchRemoval.run(environment.store(), environment.workFolder(), id), environment.readers()));
     }
 
     private CompletableFuture<Void> append(Entry entry) {

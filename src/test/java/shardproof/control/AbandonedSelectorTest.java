@@ -22,7 +22,8 @@ class AbandonedSelectorTest extends OnSite {
     @ValueSource(booleans = {false, true})
     void evenIfItsFirstSweepFailsOrComesBeforeTheyAreWritten(boolean fails) throws Exception {
         try (LocalLog log = LocalLog.open(site.path("ledger"), new Ledger())) {
-            Ledger.decodeReply(log.append(Ledger.encode(new ErasureCommand.StageSelector(FOLDER))).join());
+            Ledger.decodeReply(log.append(Ledger.encode(new ErasureCommand.StageSelector(FOLDER)))
+                    .join());
         }
         var swept = new CountDownLatch(1);
         site.store.once(WatchedStore.Moment.AFTER_LISTING, FOLDER, 1, () -> {

@@ -3,12 +3,10 @@ package shardproof.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 
-import shardproof.ledger.ErasureCommand;
-import shardproof.ledger.Command;
-import java.util.Set;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,13 +17,15 @@ import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.certificate.ActRecord;
 import shardproof.common.Code;
-
+import shardproof.ledger.Command;
+import shardproof.ledger.ErasureCommand;
 
 /** An act has its whole effect although it is cut off and repeated, or comes in the middle of an audit. */
 class InterruptedActTest extends OnErasures {
     @ParameterizedTest
     @CsvSource({"1, 3", "1, 1", "2, 3"})
-    void anErasureIsWithdrawnOnlyWithThoseThatRepeatedItAfterItsValuesWereLost(int repeats, int rowsLeft) throws Exception {
+    void anErasureIsWithdrawnOnlyWithThoseThatRepeatedItAfterItsValuesWereLost(int repeats, int rowsLeft)
+            throws Exception {
         releaseAll();
         List<String> ids = new ArrayList<>(List.of(erase(tenants(3)).id()));
         site.write(archive(3), Row.range(3, 1, rowsLeft));
@@ -52,7 +52,16 @@ class InterruptedActTest extends OnErasures {
     void soIsOneWithoutACheckByteAsVersion070LeftIt() throws Exception {
         releaseAll();
         String first = erase(tenants(3)).id();
-        site.append(new ErasureCommand.Subtract(ledger().fence().obligations(), null, null, List.of(), List.of(), Set.of(), Set.of(first), Set.of(), new Command.Stamp("test", "2027-01-01T00:00:00Z")));
+        site.append(new ErasureCommand.Subtract(
+                ledger().fence().obligations(),
+                null,
+                null,
+                List.of(),
+                List.of(),
+                Set.of(),
+                Set.of(first),
+                Set.of(),
+                new Command.Stamp("test", "2027-01-01T00:00:00Z")));
         assertThat(ledger().state("notes").custody().erasure(first).checkByte()).isNull();
         site.delete("state/work/scratch");
         recorded(withdraw(erase(tenants(4))));
@@ -68,7 +77,11 @@ class InterruptedActTest extends OnErasures {
     void aRepeatedWithdrawalGetsItsActAndMakesTheRemaindersOfOtherErasures(boolean keyed) throws Exception {
         releaseAll();
         ActRecord mistake = erase(setting(tenants(3), "body", null));
-        site.write(archive(3), Row.all(3).stream().map(row -> row.id() == 1 ? row.withBody(null) : row).toList());
+        site.write(
+                archive(3),
+                Row.all(3).stream()
+                        .map(row -> row.id() == 1 ? row.withBody(null) : row)
+                        .toList());
         erase(tenants(3));
         site.write(archive(3), Row.all(3));
         Request.Withdraw plain = withdrawal(List.of(mistake.id()));
@@ -94,19 +107,36 @@ class InterruptedActTest extends OnErasures {
         Reply.Acted first = ask(null, true, false, 0);
 
         assertThat(first.warnings()).isEmpty();
-        assertThat(ask(null, true, false, 0).warnings()).singleElement().asString().contains(recorded(first).id());
+        assertThat(ask(null, true, false, 0).warnings())
+                .singleElement()
+                .asString()
+                .contains(recorded(first).id());
     }
 
     @ParameterizedTest
-    @CsvSource({"false, false, 0 VERIFIED", "true, false, 0 VERIFIED", "true, true, 0 try-again"})
-    void aWithdrawalDuringAnAuditIsNoLoss(boolean released, boolean detached, String finding) throws Exception {
+    @CsvSource({
+        "false, false, false, 0 VERIFIED",
+        "true, false, false, 0 VERIFIED",
+        "true, true, false, 0 VERIFIED",
+        "false, false, true, 0 unaccounted",
+        "true, false, true, 0 released-rows-differ"
+    })
+    void anAuditGoesByAWithdrawalThatCameWhileItRead(boolean released, boolean detached, boolean gone, String finding)
+            throws Exception {
         site.verify();
         var _ = released ? site.deletable(0) : site.certificate(0);
         ActRecord mistake = erase(tenants(0));
         erase(tenants(3));
         site.write(archive(3), Row.range(3, 1, 1));
+        if (gone) {
+            site.delete(archive(0));
+        }
         var withdrawn = new CompletableFuture<Reply.Acted>();
-        String folder = ledger().state("notes").custody().erasure(mistake.id()).selector().folder();
+        String folder = ledger().state("notes")
+                .custody()
+                .erasure(mistake.id())
+                .selector()
+                .folder();
         var selector = site.filesBelow("state/work/scratch/" + folder).getFirst();
         site.store.once(WatchedStore.Moment.BEFORE_READ, "archive/", 1, () -> {
             withdrawn.completeAsync(() -> withdraw(mistake), Thread::startVirtualThread);

@@ -3,9 +3,6 @@ package shardproof.control.audit;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import shardproof.rules.custody.WithdrawalRule;
-import shardproof.rules.custody.Remainder;
-import shardproof.rules.custody.Erasure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +43,7 @@ import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Proofs;
+import shardproof.rules.custody.WithdrawalRule;
 import shardproof.store.Place;
 import shardproof.task.Result;
 
@@ -107,7 +105,7 @@ public final class AuditStage {
         return gone.thenAccept(found -> vanished = found)
                 .thenCompose(listed -> proofs)
                 .thenCompose(archive -> look(sides, archive))
-                .thenAccept(found -> seen = session.state().temporary() || withdrawnSince(found.custody()).findAny().isEmpty() ? found : null)
+                .thenAccept(found -> seen = isAnyWithdrawn(found.custody()) ? null : found)
                 .exceptionally(failure -> {
                     if (TaskFailedException.of(failure) instanceof Result.Refused refused
                             && !LiveArchive.fileVanished(refused)) {
@@ -224,25 +222,20 @@ public final class AuditStage {
                     Objects.requireNonNullElseGet(
                             unread, () -> new Refusal(Code.TRY_AGAIN, Objects.toString(note, "nothing was read"))));
         }
-        Finding found = AuditRule.decide(
+        return AuditRule.decide(
                 last.rows(shard),
                 new AuditRule.Facts(
                         unaccounted != null ? unaccounted : last.doubt(shard),
                         last.expiring(shard),
                         Lifetime.audited(session.job, custody, shard).until(),
                         objection(shard, last)));
-        // A temporary job keeps the obligations that it began with, so no further round could help it.
-        return withdrawnSince(custody)
-                .filter(id -> found.verdict() != Verdict.VERIFIED && custody.lineage(custody.open(shard)).stream().anyMatch(each -> Remainder.of(each).erasures().contains(id)))
-                .findFirst()
-                .map(id -> Finding.refused(shard, new Refusal(Code.TRY_AGAIN, "the erasure " + id + " has been withdrawn meanwhile; audit again, or save a new bundle and audit that")))
-                .orElse(found);
     }
 
-    /** The selectors of these erasures are gone, without which their remainders may not be found. */
-    private Stream<String> withdrawnSince(Custody examined) {
-        var rule = new WithdrawalRule(List.of(kept().custody()));
-        return examined.erasures().stream().map(Erasure::id).filter(id -> rule.withdrawalOf(id).isPresent());
+    /** Whether the examined remainders no longer stand in. A temporary job keeps those that it began with. */
+    private boolean isAnyWithdrawn(Custody examined) {
+        var rule = new WithdrawalRule(List.of(session.state().custody()));
+        return examined.erasures().stream()
+                .anyMatch(each -> rule.repeatedBy(List.of(each.id())).isPresent());
     }
 
     /** A released shard's own verdict also knows what is wrong with the source files that are left. */

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.ArrayList;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -87,19 +87,25 @@ public record Erasing(
     public CompletableFuture<List<String>> catchUp(Caller caller, String withdrawal) {
         List<String> warnings = new ArrayList<>();
         return Futures.inTurn(
-                ledger.states().stream()
-                        .filter(job -> !job.temporary() && !job.custody().erasures().isEmpty() && job.custody().act(withdrawal) != null)
-                        .map(job -> job.job().name())
-                        .toList(),
-                job -> upkeep(job, caller, 1).exceptionally(_ -> {
-                    warnings.add("The archive of the job " + job + " could not be read. Audit that job before you carry out its other open erasures.");
-                    return null;
-                })).thenApply(done -> warnings);
+                        ledger.states().stream()
+                                .filter(job -> !job.temporary()
+                                        && !job.custody().erasures().isEmpty()
+                                        && job.custody().act(withdrawal) != null)
+                                .map(job -> job.job().name())
+                                .toList(),
+                        job -> upkeep(job, caller, 1).exceptionally(_ -> {
+                            warnings.add(
+                                    "The archive of the job " + job
+                                            + " could not be read. Audit that job before you carry out its other open erasures.");
+                            return null;
+                        }))
+                .thenApply(done -> warnings);
     }
 
     private CompletableFuture<Void> upkeep(String job, Caller caller, int attempt) {
         CompletableFuture<Void> look = look(job, caller, true, _ -> Futures.done());
-        return look.exceptionallyCompose(failure -> attempt < MAX_ATTEMPTS && answerTo(failure).isEmpty() ? upkeep(job, caller, attempt + 1) : look);
+        return look.exceptionallyCompose(failure ->
+                attempt < MAX_ATTEMPTS && answerTo(failure).isEmpty() ? upkeep(job, caller, attempt + 1) : look);
     }
 
     private CompletableFuture<Reply.Acted> attempt(
@@ -287,11 +293,13 @@ public record Erasing(
                 stored == null || (total.left.isEmpty() && total.obligations.isEmpty())
                         ? null
                         : Erasure.announced(
-                                stored,
-                                job,
-                                session.state().home(null),
-                                requireNonNull(request.selection()),
-                                total.hasUnowedRows()).withTwins(repeats.twins(total, !request.selection().set().isEmpty())),
+                                        stored,
+                                        job,
+                                        session.state().home(null),
+                                        requireNonNull(request.selection()),
+                                        total.hasUnowedRows())
+                                .withTwins(repeats.twins(
+                                        total, !request.selection().set().isEmpty())),
                 List.copyOf(Sets.union(Set.of(job), total.sharers)),
                 total.remainders,
                 total.outdated,
@@ -306,7 +314,9 @@ public record Erasing(
                                 .thenCompose(noted -> new ActShelf(session).tidy())
                                 // A repeat of the request may have come first, and then this entry has changed nothing.
                                 .thenApply(tidied -> Optional.of(Statements.sign(
-                                        Statements.signingKey(ledger), requireNonNullElse(ledger.findAct(id), act)).warning(warnings)))
+                                                Statements.signingKey(ledger),
+                                                requireNonNullElse(ledger.findAct(id), act))
+                                        .warning(warnings)))
                         : completedFuture(Optional.empty()));
     }
 

@@ -2,10 +2,10 @@ package shardproof.rules.custody;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.Sets;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Sets;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,16 @@ public record Erasure(
     /** {@code unowed} tells whether it selects rows that no obligation has. */
     public static Erasure announced(StoredSelector selector, String job, Home archive, Selection rows, boolean unowed) {
         return new Erasure(
-                selector, job, archive, !rows.set().isEmpty(), Map.of(), false, Set.of(), rows.checkByte(), unowed, Set.of());
+                selector,
+                job,
+                archive,
+                !rows.set().isEmpty(),
+                Map.of(),
+                false,
+                Set.of(),
+                rows.checkByte(),
+                unowed,
+                Set.of());
     }
 
     /** That of its act. */
@@ -60,11 +69,22 @@ public record Erasure(
     }
 
     public Erasure withFinished(boolean now, Set<String> outdated) {
-        return new Erasure(selector, job, archive, redacts, verifiedBefore, now, outdated, checkByte, needsSelector, twins);
+        return new Erasure(
+                selector, job, archive, redacts, verifiedBefore, now, outdated, checkByte, needsSelector, twins);
     }
 
     public Erasure withTwins(Set<String> more) {
-        return new Erasure(selector, job, archive, redacts, verifiedBefore, finished, outdates, checkByte, needsSelector, Sets.union(twins, more));
+        return new Erasure(
+                selector,
+                job,
+                archive,
+                redacts,
+                verifiedBefore,
+                finished,
+                outdates,
+                checkByte,
+                needsSelector,
+                Sets.union(twins, more));
     }
 
     /** Once a later erasure of the same rows answers for them. */
@@ -75,6 +95,15 @@ public record Erasure(
     /** Once another act has made remainders without its selector. It does not wait for a repeat that it could not recognise. */
     public Erasure overtaken() {
         return new Erasure(
-                selector, job, archive, redacts, verifiedBefore, finished, outdates, checkByte, checkByte != null, twins);
+                selector,
+                job,
+                archive,
+                redacts,
+                verifiedBefore,
+                finished,
+                outdates,
+                checkByte,
+                checkByte != null,
+                twins);
     }
 }

@@ -15,7 +15,8 @@ public record WithdrawalRule(List<Custody> custodies) {
     public Optional<Act> withdrawalOf(String erasure) {
         return custodies.stream()
                 .flatMap(custody -> custody.acts().stream())
-                .filter(act -> act.type() == Act.Type.WITHDRAW && act.obligations().contains(erasure))
+                .filter(act ->
+                        act.type() == Act.Type.WITHDRAW && act.obligations().contains(erasure))
                 .findFirst();
     }
 
