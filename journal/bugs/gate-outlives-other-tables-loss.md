@@ -6,8 +6,12 @@
 
 **Cause.** Before it records, the gate tests the obligations that are new or have moved. Bad news about one that it had tested counted for nothing.
 
-**Fix.** The gate also tests an obligation anew once it has become unproved, or its job's archive is in doubt, and looks for such news last of all. I did not key this by the number of doubts: with a waiver, the gate's own read of the bad file would raise it for ever. Nor does the fence cover it, since an audit whose entry is still on its way has told nobody yet. A loss that nobody has seen remains possible between any proof and the deletion.
+**Fix.** The gate looks for news last of all, and tests an obligation anew if there is any. My first fix knew only two kinds: the obligation had become unproved, or its job was in doubt. A second tester got past it with an absent folder, an empty file, a second failed audit, and a void. Now each failed audit, each new kind of warning, a changed lifetime and a void count too.
+
+- The number of doubts does not count: with a waiver, the gate's own read of the bad file would raise it for ever.
+- A void counts only for a gate's first three repeats. Compaction voids verdicts all day, and refusing after the third would starve every gate among a hundred live tables. So a fourth void in one gate is treated like a loss that nobody has seen, which is possible between any proof and the deletion.
+- The fence does not cover this, since an audit whose entry is still on its way has told nobody yet.
 
 **Cost.** See [its sibling](gate-misses-withdrawal.md).
 
-**Test.** `DisguisedArchiveTest.aLossThatAnAuditReportsStopsAGateThatHasProvedTheRowsAlready`.
+**Test.** `DisguisedArchiveTest.aLossThatIsReportedStopsAGateThatHasProvedTheRowsAlready`.

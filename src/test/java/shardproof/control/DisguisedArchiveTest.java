@@ -172,22 +172,38 @@ class DisguisedArchiveTest extends OnSite {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aLossThatAnAuditReportsStopsAGateThatHasProvedTheRowsAlready(boolean lost) throws IOException {
+    @ValueSource(strings = {"nothing", "file", "folder", "empty file", "file again", "void"})
+    void aLossThatIsReportedStopsAGateThatHasProvedTheRowsAlready(String lost) throws IOException {
         releaseFirstJob("first");
         Job first = site.job();
+        if (lost.equals("file again")) {
+            site.move("kept/first/all", "away");
+            audit(first);
+            site.move("away", "kept/first/all");
+        }
         verifySecondJob("moved/", "emea.parquet", "body");
         site.store.once(WatchedStore.Moment.BEFORE_LISTING, "/cold/", 1, () -> {
-            if (lost) {
-                site.delete("kept/first/all");
+            switch (lost) {
+                case "nothing" -> {}
+                case "folder" -> site.delete("kept");
+                case "empty file" -> site.write("kept/first/all", new byte[0]);
+                default -> site.delete("kept/first/all");
             }
-            long run = requireNonNull(
-                    site.call(new Request.Audit(first, null, null, false)).run());
-            Site.await(() -> site.call(new Request.Status("first", null, List.of(), false))
-                            .finishedRun()
-                    >= run);
+            if (lost.equals("void")) {
+                site.call(new Request.Check(first, List.of(new Request.Claim(0, null, null)), false));
+            } else {
+                audit(first);
+            }
         });
-        assertThat(site.release(0, null).code()).isEqualTo(lost ? Code.RELEASED_ROWS_AT_RISK : null);
+        assertThat(site.release(0, null).code()).isEqualTo(lost.equals("nothing") ? null : Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    private void audit(Job job) {
+        long run = requireNonNull(
+                site.call(new Request.Audit(job, null, null, false)).run());
+        Site.await(() -> site.call(new Request.Status(job.name(), null, List.of(), false))
+                        .finishedRun()
+                >= run);
     }
 
     private void assertGate(boolean homeIsGone) throws IOException {
