@@ -6,6 +6,10 @@
 
 **Cause.** A top-up's later rows were those of changed slices, and that slice also held released rows.
 
-**Fix.** None yet. Taking what the archive has beyond the release for the later rows [passed a loss](late-rows-hide-lost-released-row.md), and was taken back. The way out is to export the late rows alone.
+**Fix.** The later rows may be all that the archive has beside the released ones, if the table holds just those and a tail of its released slices (`StoppedScript`).
+A first attempt only subtracted the release's digest, and [passed a loss](late-rows-hide-lost-released-row.md). Now the released rows must first be found, as an audit finds them:
+the rows of their earlier files, or of their keys, are read and must add up to the release (`HeldRows`). The later rows are then exactly the rows that this read has left over.
 
-**Test.** `StoppedScriptTest#aLateRowAmongTheReleasedOnesIsATopUp` is expected to fail.
+**Cost.** Such a top-up reads the shard's archive once more, and joins all its keys. After an erasure, or if a compaction has hidden the released rows from an audit too, the late rows must still be exported alone.
+
+**Test.** `StoppedScriptTest#aLateRowAmongTheReleasedOnesIsATopUp`, and `StoppedScriptTest#lateRowsHideNoLossOfReleasedOnes`

@@ -8,6 +8,6 @@
 
 **Fix.** That fix is taken back. Later rows must be a sum of rows that were read. No release had it.
 
-**Cost.** The needless refusal is back.
+**Cost.** The needless refusal was back until its second fix.
 
 **Test.** `StoppedScriptTest.aLateRowHidesNoChangeOfAReleasedOne`.

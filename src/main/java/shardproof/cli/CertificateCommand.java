@@ -1,5 +1,7 @@
 package shardproof.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -45,7 +47,7 @@ final class CertificateCommand extends JobCommand {
                     waive.check(this, service, new Request.Check(job, claims, false, true), evidence)) {
                 if (outcome.refusal() != null) {
                     remark("Shard " + outcome.shard() + " has no certificate: " + Text.refusal(outcome));
-                    exitCode = ExitCode.FAILED;
+                    exitCode = Math.max(exitCode, ExitCode.of(requireNonNull(outcome.code())));
                     continue;
                 }
                 certified.add(outcome.shard());

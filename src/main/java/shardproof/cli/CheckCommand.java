@@ -55,6 +55,9 @@ final class CheckCommand extends GateCommand {
         if (json) {
             JsonOutput.print(out(), new GateReport(shards));
         }
-        return shards.stream().allMatch(GateReport.Shard::passed) ? ExitCode.OK : ExitCode.FAILED;
+        return shards.stream()
+                .mapToInt(shard -> shard.passed() ? ExitCode.OK : ExitCode.of(requireNonNull(shard.code())))
+                .max()
+                .orElse(ExitCode.OK);
     }
 }

@@ -21,6 +21,11 @@ final class ExitCode {
 
     private ExitCode() {}
 
+    /** For a shard that the gate has not passed. */
+    static int of(Code refusal) {
+        return refusal.isOutage() ? UNDECIDED : FAILED;
+    }
+
     static int of(JobStatus status) {
         List<Verdict> verdicts = status.shards().stream()
                 .filter(shard -> shard.code() != Code.RETIRED)

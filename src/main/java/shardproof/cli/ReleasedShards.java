@@ -1,5 +1,7 @@
 package shardproof.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.util.List;
@@ -40,7 +42,10 @@ record ReleasedShards(
             int shard = outcome.shard();
             if (outcome.refusal() != null) {
                 command.remark("Shard " + shard + " is NOT released: " + Text.refusal(outcome));
-                exitCode = Ints.max(exitCode, ExitCode.FAILED, listener.accept(GateReport.Shard.refused(outcome)));
+                exitCode = Ints.max(
+                        exitCode,
+                        ExitCode.of(requireNonNull(outcome.code())),
+                        listener.accept(GateReport.Shard.refused(outcome)));
                 continue;
             }
             List<FileEntry> entries = evidence.deletableFiles(outcome);

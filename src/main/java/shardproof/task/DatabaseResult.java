@@ -56,13 +56,15 @@ public sealed interface DatabaseResult extends Result {
      * @param reading names the table, and how the job reads it
      * @param number rises with each of the shard's surveys
      * @param content the slices' name in the evidence. Beside a refusal they are earlier ones, which only give bounds.
+     * @param rows the digest of all rows, if they were hashed
      */
     @JsonTypeName("surveyed")
     record Surveyed(
             String reading,
             long number,
             @Nullable String content,
-            @Nullable Refusal refusal) implements DatabaseResult {}
+            @Nullable Refusal refusal,
+            @Nullable Digest rows) implements DatabaseResult {}
 
     /** Names in the evidence. */
     @JsonTypeName("slices-saved")

@@ -15,6 +15,7 @@ import shardproof.job.SideSettings;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Digest;
 import shardproof.rules.DatabaseRule;
+import shardproof.rules.Decision;
 import shardproof.rules.Release;
 import shardproof.workstore.EvidenceStore;
 
@@ -66,11 +67,39 @@ public record Licenses(JobState job, int shard, List<LicensedRows> all) {
 
     /** Whether unchanged slices may now give other digests than they were released with. */
     boolean anyReadOtherwise() {
-        return all.stream().anyMatch(each -> !reading().equals(each.slices().reading()));
+        return all.stream().anyMatch(this::isReadOtherwise);
+    }
+
+    /** Whether a script of this source's release leaves these rows when it stops. */
+    public boolean mayHaveLeft(Decision.Source source, Digest rows) {
+        return all.stream().anyMatch(each -> each.source().equals(source) && isTail(each, rows));
+    }
+
+    /**
+     * Whether the table holds only released slices. Their checksums change with the table's definition and with the reader,
+     * and then the digest of its {@code rows} decides.
+     */
+    boolean cover(TableContent content, @Nullable Digest rows) {
+        return coverBytes(content)
+                || (rows != null
+                        && rows.count() == content.rows()
+                        && all.stream()
+                                .filter(each -> isReadOtherwise(each)
+                                        || !each.slices().content().selection().equals(content.selection()))
+                                .anyMatch(each -> isTail(each, rows)));
+    }
+
+    private boolean isTail(LicensedRows licensed, Digest rows) {
+        String hashKey = job.context().hashKey();
+        return DatabaseRule.isTail(licensed.proven(hashKey), hashKey, rows);
+    }
+
+    private boolean isReadOtherwise(LicensedRows licensed) {
+        return !reading().equals(licensed.slices().reading());
     }
 
     /** Whether each slice that has rows has the very bytes of a released one. */
-    boolean cover(TableContent content) {
+    boolean coverBytes(TableContent content) {
         Set<SliceSum> left = content.slices().stream()
                 .filter(slice -> slice.rows() > 0)
                 .collect(Collectors.toCollection(HashSet::new));

@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -40,14 +41,14 @@ public final class TableRead {
     /** A low rate makes slices smaller, but never so small that a table has more than these. */
     private static final int MOST_SMALL_SLICES = 10_000;
 
-    /** A read starts again after a restart or a fail-over, but not for ever behind an address that serves several servers. */
+    /** A read starts again after a restart or a fail-over, but not for ever. */
     private static final int MAX_RESTARTS = 3;
 
     final DatabaseTask.CountTable count;
+    final boolean hashed;
 
     private final Session session;
     private final String scope;
-    private final boolean hashed;
     private final Runnable requireWanted;
 
     /**
@@ -61,7 +62,11 @@ public final class TableRead {
             DatabaseResult.TableCount count,
             TableContent content,
             List<Digest> digests,
-            @Nullable Long guardSum) {}
+            @Nullable Long guardSum) {
+        public Digest rows() {
+            return digests.stream().reduce(Digest.EMPTY, Digest::plus);
+        }
+    }
 
     /**
      * @param scope a slice that was finished under the same one is not read again
@@ -104,16 +109,21 @@ public final class TableRead {
 
     /** All that it finds comes from one table on one server, which is that of its count. */
     public CompletableFuture<Found> read(DatabaseResult.TableCount table, @Nullable TableContent earlier) {
-        return read(table, earlier, MAX_RESTARTS);
+        return read(table, earlier, new HashSet<>());
     }
 
+    /** No restart or fail-over returns to a server that was {@code left}, so then the address serves several, of which any may be stale. */
     private CompletableFuture<Found> read(
-            DatabaseResult.TableCount table, @Nullable TableContent earlier, int restarts) {
-        return readOnce(table, earlier)
-                .exceptionallyCompose(failure ->
-                        restarts > 0 && refusalOf(failure).code() == Code.TRY_AGAIN
-                                ? count(earlier).thenCompose(again -> read(again, earlier, restarts - 1))
-                                : CompletableFuture.failedFuture(failure));
+            DatabaseResult.TableCount table, @Nullable TableContent earlier, Set<String> left) {
+        return readOnce(table, earlier).exceptionallyCompose(failure -> {
+            left.add(table.origin());
+            return left.size() <= MAX_RESTARTS && refusalOf(failure).code() == Code.TRY_AGAIN
+                    ? count(earlier)
+                            .thenCompose(again -> left.contains(again.origin())
+                                    ? CompletableFuture.failedFuture(failure)
+                                    : read(again, earlier, left))
+                    : CompletableFuture.failedFuture(failure);
+        });
     }
 
     /** Keeps the bounds of an {@code earlier} read, so that a late or deleted row changes only its own slice. */

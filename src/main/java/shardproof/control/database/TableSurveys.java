@@ -29,6 +29,7 @@ import shardproof.job.ListingFindings;
 import shardproof.ledger.JobState;
 import shardproof.ledger.KeptResult;
 import shardproof.ledger.TaskCommand;
+import shardproof.reconcile.Digest;
 import shardproof.rules.DatabaseRule;
 import shardproof.rules.ShardState;
 import shardproof.task.DatabaseResult;
@@ -135,7 +136,7 @@ public final class TableSurveys {
             // No survey follows the deletion, so released slices count as gone. No audit then tries to read them again.
             return session.offLoop(() -> content.isEmpty()
                             || Licenses.of(job, shard, session.environment.evidence())
-                                    .cover(content.get()))
+                                    .cover(content.get(), requireNonNull(survey).rows()))
                     .thenCompose(none -> none
                             ? completedFuture(nothing(List.of()))
                             : session.run(new DatabaseTask.ListSlices(
@@ -177,11 +178,13 @@ public final class TableSurveys {
     /** The listing takes released slices for gone. So if the job has come to read them otherwise, their digests must still fit. */
     private CompletableFuture<Void> surveyUnder(Licenses licenses, String scope) {
         int shard = licenses.shard();
-        boolean hashed = licenses.anyReadOtherwise();
+        boolean hashed = !licenses.all().isEmpty();
         var count = new DatabaseTask.CountTable(requireNonNull(source(shard).database()), shard, null);
         return survey(new TableRead(session, count, scope, hashed, () -> {}), _ -> {})
                 .thenAccept(found -> {
-                    if (hashed && found.content().rows() > 0 && licenses.cover(found.content())) {
+                    if (licenses.anyReadOtherwise()
+                            && found.content().rows() > 0
+                            && licenses.coverBytes(found.content())) {
                         DatabaseRule rule =
                                 licenses.ruleFor(licenses.all().getLast().certified());
                         TableRead.require(rule.refusal(found.count().rows(), found.content(), found.digests()));
@@ -195,7 +198,8 @@ public final class TableSurveys {
             beforeRows.accept(table);
             return savingFault(read, earlier, read.read(table, earlier).thenCompose(found -> {
                 TableRead.require(DatabaseRule.indexRefusal(found.count().rows(), found.content()));
-                return save(read.count.shard(), found.content(), null).thenApply(saved -> found);
+                return save(read.count.shard(), found.content(), read.hashed ? found.rows() : null, null)
+                        .thenApply(saved -> found);
             }));
         });
     }
@@ -205,13 +209,14 @@ public final class TableSurveys {
         return step.exceptionallyCompose(failure -> {
             Refusal refusal = TableRead.refusalOf(failure);
             boolean ofTable = read.count.script() == null && isFinding(refusal);
-            return (ofTable ? save(read.count.shard(), earlier, refusal) : Futures.done())
+            return (ofTable ? save(read.count.shard(), earlier, null, refusal) : Futures.done())
                     .thenCompose(saved -> CompletableFuture.failedFuture(failure));
         });
     }
 
     /** The new survey is kept before the old one goes, so that no listing finds neither. */
-    private CompletableFuture<Void> save(int shard, @Nullable TableContent content, @Nullable Refusal refusal) {
+    private CompletableFuture<Void> save(
+            int shard, @Nullable TableContent content, @Nullable Digest rows, @Nullable Refusal refusal) {
         String job = session.job.name();
         Map<String, KeptResult> old = Map.copyOf(Maps.filterValues(
                 session.ledger.results(job),
@@ -225,7 +230,8 @@ public final class TableSurveys {
                         reading,
                         number,
                         content == null ? null : session.environment.evidence().put(Json.bytes(content)),
-                        refusal))
+                        refusal,
+                        rows))
                 .thenCompose(survey -> session.commit(new TaskCommand.RecordResults(
                         job, Map.of(session.environment.randomId(), new KeptResult(shard, survey)), Map.of())))
                 .thenCompose(saved -> TableRead.forgetSlices(session, Set.of(shard)))

@@ -6,10 +6,9 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.base.Ascii;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Request;
@@ -53,7 +52,7 @@ final class DatabaseStep {
     private final TableSurveys surveys;
     private final boolean afterLoss;
     private final Map<Integer, ComparedTable> compared = new HashMap<>();
-    private final Set<Integer> read = new HashSet<>();
+    private final Map<Integer, CompletableFuture<Void>> reads = new HashMap<>();
     private final Map<Integer, Digest> held = new HashMap<>();
 
     DatabaseStep(Candidates candidates, Patience patience, TableSurveys surveys) {
@@ -69,20 +68,45 @@ final class DatabaseStep {
     /** Reads the tables of these shards, which nothing is known against so far. */
     CompletableFuture<?> compare(List<Integer> shards) {
         var evidence = new EvidenceStore(session.environment.store(), session.environment.workFolder());
+        patience.beforeGivingUp(this::leaveBehind);
         return Futures.each(shards, shard -> {
             SourceDatabase database = databaseOf(shard);
             if (database == null) {
                 candidates.object(shard, request.sql() == null ? null : unnamed(shard));
                 return Futures.done();
             }
-            read.add(shard);
-            return candidates.objectIfFailed(
-                    List.of(shard),
-                    session.offLoop(() -> Licenses.of(candidates.before, shard, evidence))
-                            .thenCompose(licensed -> request.release()
-                                    ? compare(shard, database, licensed).thenAccept(table -> compared.put(shard, table))
-                                    : survey(shard, database, licensed.ruleFor(certified(shard)))));
+            CompletableFuture<Void> reading = session.offLoop(() -> Licenses.of(candidates.before, shard, evidence))
+                    .thenCompose(licensed -> request.release()
+                            ? compare(shard, database, licensed).thenAccept(table -> compared.put(shard, table))
+                            : survey(shard, database, licensed.ruleFor(certified(shard))));
+            reads.put(shard, reading);
+            return candidates.objectIfFailed(List.of(shard), reading);
         });
+    }
+
+    /** Whether this shard's table could not be read, or has failed. That says nothing of any other shard. */
+    boolean hasFailed(int shard) {
+        CompletableFuture<Void> reading = reads.get(shard);
+        return reading != null && reading.isCompletedExceptionally();
+    }
+
+    /** Gives up the tables that are still unread, unless no other shard is left to go on with. */
+    private boolean leaveBehind(String cause) {
+        List<CompletableFuture<Void>> unread =
+                reads.values().stream().filter(reading -> !reading.isDone()).toList();
+        if (unread.isEmpty() || unread.size() == candidates.shards().size()) {
+            return false;
+        }
+        var outage = new TaskFailedException(Result.Refused.of(new Refusal(Code.STORE_UNAVAILABLE, cause)));
+        unread.forEach(reading -> reading.completeExceptionally(outage));
+        return true;
+    }
+
+    private void requireWanted(int shard) {
+        patience.require();
+        if (hasFailed(shard)) {
+            throw new CancellationException();
+        }
     }
 
     /** Whether this shard needs {@link #compare}. Every gate reads a table that is the source. */
@@ -103,7 +127,7 @@ final class DatabaseStep {
 
     /** Drops the slices' results once the gate has its answer, so that the next release reads afresh. */
     CompletableFuture<Void> forgetSlices() {
-        return read.isEmpty() ? Futures.done() : TableRead.forgetSlices(session, read);
+        return reads.isEmpty() ? Futures.done() : TableRead.forgetSlices(session, reads.keySet());
     }
 
     /**
@@ -128,14 +152,18 @@ final class DatabaseStep {
     }
 
     private void note(int shard, TableRead.Found found) {
-        held.put(shard, found.digests().stream().reduce(Digest.EMPTY, Digest::plus));
+        held.put(shard, found.rows());
     }
 
     /** Only this command goes on with its slices, since a row may change before the next one begins. */
     private TableRead readOf(int shard, SourceDatabase database, boolean hashed) {
         String scope = "command " + requireNonNullElseGet(request.id(), session.environment::randomId);
         return new TableRead(
-                session, new DatabaseTask.CountTable(database, shard, request.sql()), scope, hashed, patience::require);
+                session,
+                new DatabaseTask.CountTable(database, shard, request.sql()),
+                scope,
+                hashed,
+                () -> requireWanted(shard));
     }
 
     /** One read serves a table that is the source as its survey too. Beside an export, a wrong count spares the read. */

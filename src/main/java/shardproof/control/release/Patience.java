@@ -3,6 +3,7 @@ package shardproof.control.release;
 import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Caller;
 import shardproof.api.UnavailableException;
@@ -22,6 +23,7 @@ final class Patience {
     private final Caller caller;
     private int secondsWithoutWorkers;
     private @Nullable UnavailableException givenUp;
+    private Predicate<String> leaveBehind = _ -> false;
 
     Patience(Session session) {
         this(session, Caller.staying(""));
@@ -34,6 +36,11 @@ final class Patience {
 
     <T> CompletableFuture<T> watch(CompletableFuture<T> work) {
         return watch(work, 1);
+    }
+
+    /** {@code step} gets the cause of a standstill first, and returns whether it has dropped the work that was held up. */
+    void beforeGivingUp(Predicate<String> step) {
+        leaveBehind = step;
     }
 
     /** Throws if the caller has been told that there is no answer, or has left. */
@@ -56,6 +63,9 @@ final class Patience {
                         giveUp("a store cannot be reached: " + outage);
                     }
                     String stuck = session.scheduler.stuck(session.job.name(), second * TICKS_PER_SECOND, STUCK_TICKS);
+                    if (stuck != null && leaveBehind.test(stuck)) {
+                        return watch(work);
+                    }
                     if (stuck != null) {
                         giveUp("the workers cannot go on: " + stuck);
                     }

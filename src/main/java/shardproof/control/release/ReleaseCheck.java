@@ -203,12 +203,14 @@ public final class ReleaseCheck {
                         && (!databases.concerns(claim.shard()) || databases.table(claim.shard()) != null));
     }
 
-    /** Nothing is recorded for a caller who gets no answer. */
+    /** Nothing is recorded for a caller who gets no answer. One table's outage is no reason to withhold the others'. */
     private void requireAnswer(JobState now) {
         patience.require();
+        boolean othersPass = candidates.shards().stream().anyMatch(databases::hasFailed)
+                && !passing(now).isEmpty();
         for (Request.Claim claim : request.claims()) {
             Refusal refusal = candidates.objections(claim.shard()).isEmpty() ? null : refusal(claim, now);
-            if (refusal != null && refusal.code().isOutage()) {
+            if (refusal != null && refusal.code().isOutage() && !(othersPass && databases.hasFailed(claim.shard()))) {
                 throw new UnavailableException(refusal.reason());
             }
         }

@@ -16,6 +16,7 @@ import shardproof.control.runtime.TaskFailures;
 import shardproof.control.tasks.Session;
 import shardproof.job.Job;
 import shardproof.job.Layout;
+import shardproof.job.SourceDatabase;
 import shardproof.manifest.Page;
 import shardproof.reconcile.Digest;
 import shardproof.rules.Decision;
@@ -230,13 +231,31 @@ public final class ReleasedShard {
     /** How the job asks about something else than what was released. What it leaves unsaid is no difference. */
     private @Nullable String otherExport(Decision.Source source, Layout layout) {
         Job.Source asked = session.job.sources().get(shard);
-        if (asked.path() != null && !liesAt(source, asked, layout)) {
+        if (asked.path() != null && !liesAt(source, asked, layout) && !hasFailedOver(source, asked)) {
             return "another source path";
         }
         if (SnapshotLabel.namesAnother(asked.snapshot(), source.export().snapshot())) {
             return "another snapshot";
         }
         return asked.rows() != null && asked.rows() != source.exportedRows().count() ? "another count of rows" : null;
+    }
+
+    /**
+     * Whether the released table has only another address. The listing has found no other rows there than released ones.
+     * A wrong address would show no table either, so one that is absent counts only where a release has read it.
+     */
+    private boolean hasFailedOver(Decision.Source source, Job.Source asked) {
+        if (!asked.readsDatabase() || !source.export().readsDatabase()) {
+            return false;
+        }
+        SourceDatabase now = Objects.requireNonNull(asked.database());
+        return now.table()
+                        .equals(Objects.requireNonNull(source.export().database())
+                                .table())
+                && (!listing.refusals().containsKey(shard)
+                        || Objects.requireNonNull(state.release()).tables().stream()
+                                .anyMatch(read ->
+                                        read.place().equals(now.address().place())));
     }
 
     /** A pattern may be spelt anew, so the files decide. An export without files is known by its path or its count. */

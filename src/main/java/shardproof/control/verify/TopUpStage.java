@@ -111,6 +111,7 @@ final class TopUpStage {
                         return Futures.done();
                     }
                     return candidate(found.join())
+                            .thenCompose(first -> first.fits() ? completedFuture(first) : besideStoppedScript(first))
                             .thenAccept(candidate -> candidates.put(shard, candidate))
                             .exceptionally(failure -> {
                                 compared.put(shard, CompletableFuture.failedFuture(failure));
@@ -149,6 +150,14 @@ final class TopUpStage {
         }
         TopUp parts = TopUp.within(archive, requireNonNull(bases.getFirst().digest()), later.rows(), null);
         return completedFuture(new Candidate(found, later, parts, TopUpRule.hasUniqueKeys(bases)));
+    }
+
+    /** The keys of these later rows are not known, so all of the shard's are joined. */
+    private CompletableFuture<Candidate> besideStoppedScript(Candidate bySlices) {
+        ShardComparison found = bySlices.found();
+        return StoppedScript.topUp(sides, stage.archive().join(), rule, found)
+                .thenApply(topUp -> topUp.map(parts -> new Candidate(found, CompareResult.Later.NONE, parts, false))
+                        .orElse(bySlices));
     }
 
     private CompletableFuture<CompareResult.Later> later(ShardComparison found) {

@@ -28,6 +28,12 @@ final class LargeObjects {
                         dialect.from(table),
                         sql.where(dialect.where(selection, KeySlice.ALL)),
                         PostgresValues.oids(column.type(), dialect.reference(column)));
+        if (PostgresDialect.subscribes(sql, table)) {
+            throw DatabaseTable.unsupported(
+                    table.label(),
+                    "is a logical replica, which would lack any large objects that its column "
+                            + FileFault.quote(column.name()) + " names. Name the primary or a standby.");
+        }
         if (!sql.rows(query).isEmpty()) {
             throw DatabaseTable.unsupported(
                     table.label(),

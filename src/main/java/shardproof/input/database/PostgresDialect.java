@@ -34,12 +34,11 @@ final class PostgresDialect extends Dialect {
             DateTimeFormatter.ofPattern("-MM-dd HH:mm:ss.SSSSSS", Locale.ROOT);
 
     private static final String STARTED =
-            "pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time())::pg_catalog.int8::pg_catalog.text";
+            "pg_catalog.encode(pg_catalog.timestamptz_send(pg_catalog.pg_postmaster_start_time()), 'hex')";
 
     /** A system's standbys count as one, since they may share an address, and none licenses a deletion without a script. */
     private static final String SERVER_NAME =
-            "CASE WHEN pg_catalog.pg_is_in_recovery() THEN 'standby' ELSE pg_catalog.encode("
-                    + "pg_catalog.timestamptz_send(pg_postmaster_start_time()), 'hex') END";
+            "CASE WHEN pg_catalog.pg_is_in_recovery() THEN 'standby' ELSE " + STARTED + " END";
 
     /** Connections, conflicts, resources, locks, shutdowns and timeouts. The driver's own failures have no state, or 99999. */
     private static final Pattern OUTAGES = Pattern.compile("(08|40|53|55|57)...|25P0[34]|58030|72000|99999|");
@@ -165,14 +164,16 @@ final class PostgresDialect extends Dialect {
     @Override
     @Nullable
     String whyMayLag(Sql sql, DatabaseTable table) throws SQLException {
-        boolean replica = position(sql).readOnly()
-                || !sql.rows(PostgresSql.tree(table.schema(), table.name()) + "SELECT 1 FROM pg_subscription_rel"
-                                + sql.where("srrelid IN " + PostgresSql.FAMILY))
-                        .isEmpty();
-        return replica
+        return position(sql).readOnly() || subscribes(sql, table)
                 ? "the server is a standby or subscribes to the table, so it may lack some writes."
                         + " Name the primary, or use --sql, whose script tests the rows there."
                 : null;
+    }
+
+    static boolean subscribes(Sql sql, DatabaseTable table) throws SQLException {
+        return !sql.rows(PostgresSql.tree(table.schema(), table.name()) + "SELECT 1 FROM pg_subscription_rel"
+                        + sql.where("srrelid IN " + PostgresSql.FAMILY))
+                .isEmpty();
     }
 
     @Override

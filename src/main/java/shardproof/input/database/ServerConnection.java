@@ -18,6 +18,7 @@ final class ServerConnection {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration LEASE_CHECK = Duration.ofMillis(100);
+    private static final int MAX_PROBES = 8;
     private static final int MAX_MESSAGE_CHARACTERS = 300;
 
     private final DatabaseUrl url;
@@ -90,17 +91,24 @@ final class ServerConnection {
         }
     }
 
-    /** A server that turns the question away, as at a limit on connections, may well be working. */
-    private boolean isWorking(String password) {
-        List<String> asked = session;
-        if (asked.isEmpty()) {
+    /**
+     * A server that turns the question away, as at a limit on connections, may well be working. If another server of the
+     * address answers, its connection stays open during the next question, since a balancer may choose the least busy one.
+     */
+    private boolean isWorking(List<String> asked, String password, int probes) {
+        if (asked.isEmpty() || probes == 0) {
             return false;
         }
         try (Connection probe = dialect.connect(url, password, PROBE_TIMEOUT)) {
             probe.setNetworkTimeout(Runnable::run, Math.toIntExact(PROBE_TIMEOUT.toMillis()));
-            return dialect.isWorking(new Sql(probe), asked);
+            var sql = new Sql(probe);
+            return dialect.session(sql).getLast().equals(asked.getLast())
+                    ? dialect.isWorking(sql, asked)
+                    : isWorking(asked, password, probes - 1);
         } catch (SQLException e) {
-            return e.getErrorCode() > 0 || !String.valueOf(e.getSQLState()).startsWith("08");
+            // A later question may be turned away only because of the earlier ones.
+            return probes == MAX_PROBES
+                    && (e.getErrorCode() > 0 || !String.valueOf(e.getSQLState()).startsWith("08"));
         }
     }
 
@@ -111,7 +119,7 @@ final class ServerConnection {
             hasPassword = password != null;
             // Given none at all, a driver would look in places of its own.
             String given = Objects.requireNonNullElse(password, "");
-            watch = new SilenceWatch(limits.serverSilence(), () -> isWorking(given));
+            watch = new SilenceWatch(limits.serverSilence(), () -> isWorking(session, given, MAX_PROBES));
             connection = watch.open(() -> dialect.connect(url, given, CONNECT_TIMEOUT));
             if (lease != null) {
                 abortAtEndOf(lease, connection);
@@ -162,7 +170,7 @@ final class ServerConnection {
                     Code.STORE_UNAVAILABLE,
                     url.place() + ": the connection has been silent for "
                             + limits.serverSilence().toSeconds()
-                            + " s, and the server is not seen to work on its statement");
+                            + " s, and the server is not seen to work on its statement. If a pooler or balancer stands between, it must let one more connection reach that server");
         }
         Code code = dialect.classify(failure, hasPassword);
         String said = String.valueOf(failure.getMessage())

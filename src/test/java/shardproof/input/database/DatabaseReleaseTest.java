@@ -114,11 +114,7 @@ class DatabaseReleaseTest extends OnNotes {
     @Test
     void aSubscriberLicensesOnlyAGuardedScript() throws Exception {
         describe("");
-        admin.execute("CREATE PUBLICATION upstream FOR TABLE notes WITH (publish = 'insert')");
-        admin.execute(
-                ("CREATE SUBSCRIPTION stopped CONNECTION 'host=127.0.0.1 port=%d dbname=%s user=postgres' PUBLICATION upstream"
-                                + " WITH (enabled = false, create_slot = false, slot_name = NONE, copy_data = false)")
-                        .formatted(server.port, name));
+        subscribe();
 
         assertThat(refusal()).isEqualTo("database-unsupported");
         release(0, "--sql", "delete");

@@ -120,7 +120,7 @@ public final class DatabaseServer implements AutoCloseable {
                         "jdbc:mariadb://127.0.0.1:" + port + "/" + database + "?allowMultiQueries=true", "admin", "");
     }
 
-    ProcessBuilder psql(String database, Path script) {
+    public ProcessBuilder psql(String database, Path script) {
         return new ProcessBuilder(
                 postgres("psql", "-X -w -U postgres -h 127.0.0.1 -p " + port + " -d " + database + " -f " + script));
     }

@@ -305,6 +305,13 @@ class DatabaseSourceTest extends OnNotes {
         Files.writeString(jobFile, job.replace("body: string", "body: " + type));
         verify(0);
 
+        subscribe();
+        assertThat(verify(3).path("reason").asString())
+                .as("a subscriber gets no objects")
+                .contains("large objects");
+        admin.execute("DROP SUBSCRIPTION stopped");
+        verify(0);
+
         admin.execute("SELECT lo_from_bytea(4711, 'only here')");
         assertThat(verify(3).path("reason").asString()).contains("large objects");
 

@@ -96,6 +96,15 @@ abstract class OnNotes extends OnDatabase {
         }
     }
 
+    /** Makes the table a logical replica, of itself. */
+    void subscribe() throws SQLException {
+        admin.execute("CREATE PUBLICATION upstream FOR TABLE notes WITH (publish = 'insert')");
+        admin.execute(
+                ("CREATE SUBSCRIPTION stopped CONNECTION 'host=127.0.0.1 port=%d dbname=%s user=postgres' PUBLICATION upstream"
+                                + " WITH (enabled = false, create_slot = false, slot_name = NONE, copy_data = false)")
+                        .formatted(server.port, name));
+    }
+
     String address() {
         return url("postgres", "127.0.0.1", "?sslrootcert=" + server.certificate());
     }

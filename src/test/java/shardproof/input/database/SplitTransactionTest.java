@@ -55,7 +55,7 @@ class SplitTransactionTest extends OnDatabase {
     /** Each replacement keeps the message's length. */
     private static String onAnotherServer(String statement) {
         return statement
-                .replace("pg_postmaster_start_time()", "pg_catalog.now(          )")
+                .replace("pg_postmaster_start_time()", "now(                     )")
                 .replace("@@port", "'port'");
     }
 }

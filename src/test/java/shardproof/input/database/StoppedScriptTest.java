@@ -10,8 +10,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import shardproof.common.KnownBug;
 import shardproof.oracle.DuckDb;
 import shardproof.rules.DatabaseRule;
 
@@ -40,9 +40,6 @@ class StoppedScriptTest extends OnNotes {
     void aLateRowIsExportedAlone() throws Exception {
         Files.delete(root.resolve("source/shard=0/first.parquet"));
         addRows("late", "generate_series(301, 301)");
-        if (direct) {
-            assertAdvised();
-        }
 
         describeSource("path: 'source/shard=0/'");
         certify();
@@ -64,6 +61,66 @@ class StoppedScriptTest extends OnNotes {
         Files.delete(released);
 
         assertThat(run("verify", jobFile).exitCode()).isNotZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lateRowsHideNoLossOfReleasedOnes(boolean scriptEnded) throws Exception {
+        assumeTrue(direct);
+        if (scriptEnded) {
+            runScript(0);
+        }
+        String lost = scriptEnded ? "id >= 400" : "id = 300";
+        admin.execute("DELETE FROM notes WHERE " + lost);
+        addRows("late", "generate_series(601, 660)");
+        Path released = root.resolve("archive/first.parquet");
+        try (var duck = new DuckDb(1)) {
+            duck.execute("COPY (FROM %s WHERE NOT %s) TO %1$s".formatted(DuckDb.quote(released), lost));
+        }
+
+        assertThat(run("verify", jobFile).exitCode()).isNotZero();
+        assertThat(run("audit", jobFile).exitCode()).isNotZero();
+        release(1, "--sql=delete");
+    }
+
+    @Test
+    void aNewColumnIsComparedAndBlocksNothing() throws Exception {
+        admin.execute("ALTER TABLE notes ADD remark text; UPDATE notes SET remark = 'only here' WHERE id = 300");
+        Files.writeString(
+                jobFile,
+                Files.readString(jobFile)
+                        .replace("body: string}", "body: string, remark: string}\noptional: [remark]"));
+        run("verify", jobFile);
+        run("certificate", jobFile, "--shards", 0, "--out", script.getParent());
+        release(1, "--sql=delete");
+
+        admin.execute("UPDATE notes SET remark = NULL");
+        certify();
+        release(0, "--sql=delete");
+        runScript(0);
+        assertFinished();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theDeletionGoesOnAtAnotherAddress(boolean lateRow) throws Exception {
+        assumeTrue(direct);
+        try (var promoted = new Relay(server.port, (_, bytes) -> bytes)) {
+            String moved = Files.readString(jobFile).replace(":" + server.port + "/", ":" + promoted.port() + "/");
+            Files.writeString(jobFile, moved.replace("/" + name + "?", "/postgres?"));
+            run("verify", jobFile).expect(3);
+
+            Files.writeString(jobFile, moved);
+            if (lateRow) {
+                addRows("late", "generate_series(301, 301)");
+            }
+            certify();
+            release(0, "--sql=delete");
+            runScript(0);
+            assertFinished();
+            admin.execute("DROP TABLE notes");
+            run("verify", jobFile).expect(0);
+        }
     }
 
     @Test
@@ -88,7 +145,6 @@ class StoppedScriptTest extends OnNotes {
     }
 
     @Test
-    @KnownBug("with the table as the source, a late row behind a stopped script has to be exported alone")
     void aLateRowAmongTheReleasedOnesIsATopUp() throws Exception {
         assumeTrue(direct);
         addRows("late", "generate_series(301, 301)");
