@@ -4,7 +4,7 @@
 
 **How it showed.** `erase` had not ended after 170 s, while an unrelated job released 90 shards one by one. In a fault run, a `verify` of a shard with extra keys ended undecided after 330 s.
 
-**Cause.** One counter fences all jobs, since any job's obligation can make an erasure's remainders or a list's advice wrong. A gate that loses to it tests only what is new, and so always wins the next race against a command that must list its archive again.
+**Cause.** One counter fences all jobs, since any job's obligation can make an erasure's remainders or a list's advice wrong. A gate that loses to it tests only what is new, and so mostly wins the next race against a command that must list its archive again.
 
 **Fix.** The fence stays. `Precedence` gives a command that has lost once a ticket, and each new check, erasure and releasing run waits for the tickets that were out when it came. Losses under a ticket do not count towards the command's eight attempts. These options lost:
 

@@ -11,6 +11,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Activity;
 import shardproof.api.Reply;
 import shardproof.api.Request;
@@ -216,6 +218,40 @@ class SchedulerTest {
 
         assertThat(task).isNotDone();
         assertThat(scheduler.stall("job")).isEqualTo("the disk is too full");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFullDiskOrAStoreThatOnlyThrottlesIsGivenUpAfterTenMinutes(boolean store) {
+        CompletableFuture<Result> task = submit("task");
+        var stalled = new Result.Stalled("no room", store);
+        stallFor(599, stalled);
+        assertThat(task).isNotDone();
+        assertThat(granted(poll("only"))).containsExactly("task");
+        finish("only", new ManifestResult.Sealed("done"));
+
+        task = submit("task");
+        stallFor(599, stalled);
+        assertThat(task).isNotDone();
+        CompletableFuture<Result> queued = submit("queued");
+        stallFor(2, stalled);
+        assertThat(List.of(task, queued))
+                .allSatisfy(each -> assertThat(TaskFailedException.of(each.exceptionNow()))
+                        .isEqualTo(Result.Refused.of(new Refusal(
+                                store ? Code.STORE_UNAVAILABLE : Code.WORK_STORE, "no room (gave up after 600 s)"))));
+
+        tick(301 * TICKS_PER_SECOND);
+        task = submit("task");
+        stallFor(2, stalled);
+        assertThat(task).isNotDone();
+    }
+
+    private void stallFor(int seconds, Result.Stalled stalled) {
+        for (int second = 0; second < seconds; second++) {
+            var _ = poll("only");
+            finish("only", stalled);
+            tick(TICKS_PER_SECOND);
+        }
     }
 
     @Test

@@ -49,6 +49,28 @@ class SharedFenceTest extends OnErasures {
         assertThat(Site.verdicts(site.verify())).startsWith(Verdict.MISMATCH);
     }
 
+    /** It must prove each new obligation of the other table. */
+    @Test
+    void andTheGateOfAnotherTable() throws IOException {
+        Job other = verifyAnotherJob();
+        site.verifyAs("""
+                name: slim
+                columns: {workspace: int, id: int, title: string}
+                key: [workspace, id]
+                shards: {count: 3, column: workspace, rule: modulo}
+                source: {path: "source/shard={shard}/", uncompared: [body]}
+                archive: {path: archive/, uncompared: [body]}
+                """);
+        site.call(new Request.Check(other, List.of(new Request.Claim(0, null, null)), false));
+        site.store.always(WatchedStore.Moment.BEFORE_LISTING, "/second/", () -> {
+            if (passed.get() < 20) {
+                beginGate(other).join();
+            }
+        });
+        assertThat(site.release(0, null).code()).isNull();
+        assertThat(passed).hasValueLessThan(20);
+    }
+
     private Job verifyAnotherJob() throws IOException {
         site.write("export/shard=0/part.parquet", Row.range(30, 1, 2));
         site.write("second/workspace=30/part.parquet", Row.range(30, 1, 2).reversed());
@@ -72,14 +94,14 @@ class SharedFenceTest extends OnErasures {
             return CompletableFuture.completedFuture(null);
         }
         long seconds = passed.get() == 0 ? 60 : 1;
-        gate = CompletableFuture.runAsync(() -> checkAndWithdraw(other), Thread::startVirtualThread);
+        gate = CompletableFuture.runAsync(() -> checkAnew(other), Thread::startVirtualThread);
         return gate.copy().completeOnTimeout(null, seconds, TimeUnit.SECONDS);
     }
 
-    private void checkAndWithdraw(Job other) {
+    private void checkAnew(Job other) {
+        site.call(new Request.Withdraw(other.name(), List.of(0), List.of(), "to pass again", false));
         Reply.Checked checked = site.call(new Request.Check(other, List.of(new Request.Claim(0, null, null)), false));
         assertThat(checked.outcomes().getFirst().refusal()).isNull();
-        site.call(new Request.Withdraw(other.name(), List.of(0), List.of(), "to pass again", false));
         passed.incrementAndGet();
     }
 }

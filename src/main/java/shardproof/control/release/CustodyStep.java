@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.api.Request;
 import shardproof.control.proof.ScannedArchive;
 import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.Precedence;
 import shardproof.control.runtime.Stakes;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.ListingSnapshot;
@@ -56,6 +57,7 @@ final class CustodyStep {
     private final DatabaseStep databases;
 
     private final TestedObligations tested;
+    private final Precedence.Ticket ticket;
     private final Set<String> searched = new HashSet<>();
     private final Map<Integer, Set<String>> tablesByShard = new HashMap<>();
 
@@ -65,6 +67,7 @@ final class CustodyStep {
         session = candidates.session;
         request = candidates.request;
         tested = new TestedObligations(session.ledger);
+        ticket = session.precedence.ticket();
         tables = new TableNames(session);
         moves = new HomeMoves(candidates);
         lastCopies = new LastCopyStep(candidates, moves);
@@ -117,7 +120,7 @@ final class CustodyStep {
      * @param passing the claims that pass now; it throws if their caller gets no answer
      */
     CompletableFuture<Void> record(ListingSnapshot listing, Supplier<List<Request.Claim>> passing) {
-        return session.grants.take(() -> attempt(listing, passing));
+        return session.grants.take(() -> attempt(listing, passing)).whenComplete((_, _) -> ticket.end());
     }
 
     /** No permission is given that the ledger does not have, since every other job must respect it. */
@@ -136,7 +139,7 @@ final class CustodyStep {
         Fence fence = session.ledger.fence();
         return inspect().thenCompose(inspected -> {
             if (isOutdated()) {
-                return attempt(listing, passing);
+                return repeat(listing, passing);
             }
             JobState now = session.state();
             losses.inspect(now.custody(), listing);
@@ -174,8 +177,14 @@ final class CustodyStep {
                                     .thenApply(outcome -> outcome.effect() != Outcome.Effect.UNMET
                                             || fence.equals(session.ledger.fence()))
                             : completedFuture(false))
-                    .thenCompose(settled -> settled ? Futures.done() : attempt(listing, passing));
+                    .thenCompose(settled -> settled ? Futures.done() : repeat(listing, passing));
         });
+    }
+
+    /** A gate ends only with its caller, so it goes on even when its precedence has run out. */
+    private CompletableFuture<Void> repeat(ListingSnapshot listing, Supplier<List<Request.Claim>> passing) {
+        ticket.overtaken();
+        return attempt(listing, passing);
     }
 
     private boolean isOutdated() {

@@ -63,6 +63,7 @@ public final class Scheduler {
 
     private final Map<String, Activity> activity = new HashMap<>();
     private final Stalls stalls = new Stalls();
+    private final LastingStalls lasting = new LastingStalls();
     private final WorkerFaults faults = new WorkerFaults(() -> (int) present().count());
 
     private long ticks;
@@ -263,6 +264,7 @@ public final class Scheduler {
         if (worker != null) {
             worker.finished++;
         }
+        lasting.succeeded(task);
         task.choice.finishedBy(workerId);
         // The fault was those workers' own.
         task.unserved.remove(workerId);
@@ -493,6 +495,15 @@ public final class Scheduler {
             }
         }
         postpone(task, worker, stall);
+        if (lasting.stalled(task, ticks)) {
+            var refusal = new Refusal(
+                    ownDisk ? Code.WORK_STORE : Code.STORE_UNAVAILABLE,
+                    stall.cause() + " (gave up after " + LastingStalls.LONGEST_SECONDS + " s)");
+            // A failure may cancel or end further tasks.
+            tasksOf(task.job()).toList().stream()
+                    .filter(each -> !each.future.isDone())
+                    .forEach(each -> fail(each, Result.Refused.of(refusal)));
+        }
     }
 
     private void postpone(OpenTask task, KnownWorker worker, Result.Stalled stall) {

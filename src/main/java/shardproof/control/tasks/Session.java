@@ -19,6 +19,7 @@ import shardproof.control.runtime.Alarms;
 import shardproof.control.runtime.Cohort;
 import shardproof.control.runtime.Environment;
 import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.Precedence;
 import shardproof.control.runtime.ScratchLeases;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.runtime.Turns;
@@ -66,6 +67,9 @@ public final class Session {
 
     /** Gives the present session of any job that has one. */
     public Function<String, Optional<Session>> ofJob = _ -> Optional.empty();
+
+    /** A leader gives all its sessions the same. */
+    public Precedence precedence = new Precedence(alarms);
 
     private final String jobId;
     private final LedgerWriter writer;
