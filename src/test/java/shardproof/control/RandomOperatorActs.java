@@ -57,8 +57,9 @@ final class RandomOperatorActs {
                 .flatMap(each -> oracle.open(each.name()).stream())
                 .toList();
         if (act.isEmpty()) {
-            require(
-                    site.isMigrated(job)
+// The command may first have closed an erasure whose rows are back.
+site.noteClosures();
+require(site.isMigrated(job)
                             || others.stream().anyMatch(other -> other.valuesLost)
                             || others.stream()
                                     .anyMatch(other -> other.choice.equals(choice) && !other.openFor.equals(names))
@@ -67,8 +68,7 @@ final class RandomOperatorActs {
                     SOUND_ACT,
                     "%s",
                     choice);
-            site.noteClosures();
-            return false;
+return false;
         }
 
         site.noteClosures();
@@ -84,7 +84,7 @@ final class RandomOperatorActs {
                     REPEAT,
                     "%s is open already",
                     choice);
-            covered.forEach(each -> requireNoLoss(each, choice));
+            covered.forEach(this::requireNoLoss);
             var erasure = new Erasure(act.get().id(), choice, names);
             erasure.overlapped = !others.isEmpty();
             erasure.lingers = covered.stream().anyMatch(each -> hasUnowed(each, choice));
@@ -117,22 +117,15 @@ final class RandomOperatorActs {
                     !wholeShard
                             || site.isMigrated(job)
                             || oracle.open(job.name()).stream().anyMatch(erasure -> erasure.valuesLost)
-                            || debt.objection(rows, oracle.selected(job.name()), oracle::tolerates) == null,
+                            || debt.objection(rows, oracle.selected(job.name())) == null,
                     SOUND_ACT,
                     "%s",
                     debt);
         } else if (debt.owes) {
-            Set<Item> before = debt.required;
             debt.accepted(wholeShard ? _ -> true : choice::selects, rows);
             boolean idle = act.get().obligations().isEmpty();
             if (wholeShard && !idle) {
                 debt.refusedBy.clear();
-            }
-            for (Item row : Sets.difference(debt.required, before)) {
-                if (idle || site.waiting(job, shard).contains(row.original())) {
-                    debt.unguarded.add(row);
-                    debt.refusedBy.add(RandomOperatorIssue.ACCEPTED_ROWS_UNOWED);
-                }
             }
             oracle.overlap(job.name());
         }
@@ -186,14 +179,13 @@ final class RandomOperatorActs {
         }
     }
 
-    private void requireNoLoss(RandomOperatorJobFile job, RandomOperatorChoice choice) {
+    private void requireNoLoss(RandomOperatorJobFile job) {
         for (int shard : SHARDS) {
 
             RandomOperatorDebt debt = oracle.debts(job.name()).get(shard);
             require(
                     !site.hasLoss(job, shard)
-                            || (debt.required.stream().noneMatch(choice::selects)
-                                    && oracle.tolerates(RandomOperatorIssue.ERASURE_IGNORES_OTHER_SHARDS)),
+                            ,
                     AFTER_LOSS,
                     "%s, %s",
                     job.name(),

@@ -46,8 +46,6 @@ final class RandomOperatorDebt {
     /** The open bugs by which a sound archive may be refused, until the whole shard is accepted. */
     final Set<RandomOperatorIssue> refusedBy = EnumSet.noneOf(RandomOperatorIssue.class);
 
-    /** The required rows to which {@link RandomOperatorIssue#ACCEPTED_ROWS_UNOWED} applies. */
-    final Set<Item> unguarded = new HashSet<>();
 
     private final Set<Set<Item>> owedBefore = new HashSet<>();
 
@@ -65,14 +63,13 @@ final class RandomOperatorDebt {
         copy.keptUntil = keptUntil;
         copy.blank = blank;
         copy.refusedBy.addAll(refusedBy);
-        copy.unguarded.addAll(unguarded);
         copy.owedBefore.addAll(owedBefore);
         return copy;
     }
 
     /** The promise that a pass of these rows would break, if any. */
     @Nullable
-    String objection(Set<Item> archive, List<RandomOperatorChoice> open, Predicate<RandomOperatorIssue> tolerance) {
+    String objection(Set<Item> archive, List<RandomOperatorChoice> open) {
 
         Set<Item> left = after(open, archive);
 
@@ -81,16 +78,13 @@ final class RandomOperatorDebt {
         // before.
         if (!Collections.disjoint(settled, forbidden)
                 && (released
-                        || (owedBefore.contains(archive)
-                                && !tolerance.test(RandomOperatorIssue.UNRELEASED_SHARD_TAKES_ROWS_BACK)))) {
+                        || owedBefore.contains(archive))) {
             return RETURN;
         }
         // A redacted row whose original is back has been judged above.
         if (required.stream()
                 .filter(row -> !left.containsAll(after(open, Set.of(row))))
-                .filter(row -> !(forbidden.contains(row.original()) && archive.contains(row.original())))
-                .anyMatch(
-                        row -> !unguarded.contains(row) || !tolerance.test(RandomOperatorIssue.ACCEPTED_ROWS_UNOWED))) {
+                .anyMatch(row -> !(forbidden.contains(row.original()) && archive.contains(row.original())))) {
             return LOSS;
         }
         return released && !after(open, known).containsAll(left) ? GAIN : null;
@@ -117,7 +111,6 @@ final class RandomOperatorDebt {
         required = Sets.union(required, Sets.difference(rows, forbidden)).immutableCopy();
         verified = Set.of();
 
-        unguarded.removeAll(rows);
         owes = true;
         released |= release;
         keptUntil = Math.max(keptUntil, job.keptUntil());
@@ -130,14 +123,10 @@ final class RandomOperatorDebt {
                 .immutableCopy();
         verified = Set.copyOf(Sets.filter(verified, row -> !scope.test(row)));
         admit(present);
-        if (!verified.isEmpty()) {
-            refusedBy.add(RandomOperatorIssue.ACCEPTANCE_FORGETS_TOP_UP);
-        }
     }
 
     void erased(RandomOperatorChoice choice) {
         owedBefore.add(required);
-        unguarded.addAll(after(List.of(choice), unguarded));
         erasedLate =
                 Sets.union(erasedLate, Sets.filter(verified, choice::changes)).immutableCopy();
         forbidden =

@@ -78,15 +78,11 @@ final class RandomOperatorOracle {
         return copy;
     }
 
-    boolean tolerates(RandomOperatorIssue issue) {
-        return tolerance.test(issue);
-    }
+    
 
     /** Whether an open bug explains the refusal of a sound shard. */
     boolean excuses(String job, int shard) {
-        return debts(job).get(shard).refusedBy.stream().anyMatch(tolerance)
-                || (open(job).stream().anyMatch(erasure -> erasure.valuesLost && erasure.overlapped)
-                        && tolerates(RandomOperatorIssue.OVERTAKEN_WITHOUT_VALUES));
+        return debts(job).get(shard).refusedBy.stream().anyMatch(tolerance);
     }
 
     boolean excuses(String job) {

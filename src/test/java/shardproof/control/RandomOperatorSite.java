@@ -105,7 +105,7 @@ final class RandomOperatorSite implements AutoCloseable {
     boolean hasLoss(RandomOperatorJobFile job, int shard) {
         return RandomOperatorDebt.LOSS.equals(oracle.debts(job.name())
                 .get(shard)
-                .objection(archive(job).shard(shard), oracle.selected(job.name()), oracle::tolerates));
+                .objection(archive(job).shard(shard), oracle.selected(job.name())));
     }
 
     void put(RandomOperatorArchive archive) {
@@ -172,14 +172,13 @@ final class RandomOperatorSite implements AutoCloseable {
         jobs.put(job.name(), job);
         for (int shard : SHARDS) {
             RandomOperatorDebt debt = oracle.debts(job.name()).get(shard);
-            debt.refusedBy.remove(RandomOperatorIssue.ACCEPTANCE_FORGETS_TOP_UP);
             debt.keptUntil = debt.owes ? Math.max(debt.keptUntil, job.keptUntil()) : 0;
             if (passes(status, shard)) {
                 requireArchived(job, shard, waiting(job, shard));
                 debt.defaultFixed |= debt.released && job.priority() != null;
             } else {
                 require(
-                        !mustVerify(job, shard) || excusesVerdict(job, shard),
+                        !mustVerify(job, shard) || oracle.excuses(job.name(), shard),
                         SOUND_VERIFY,
                         "%s %d, %s",
                         job.name(),
@@ -219,7 +218,6 @@ final class RandomOperatorSite implements AutoCloseable {
             // The gate also looks at the homes of all that is owed for longer, or with more columns.
             require(
                     !sound
-                            || excusesVerdict(job, shard)
                             || jobs.keySet().stream().anyMatch(oracle::excuses)
                             || !jobs.values().stream().allMatch(other -> keepsAllOf(job, other)),
                     SOUND_GATE,
@@ -251,7 +249,7 @@ final class RandomOperatorSite implements AutoCloseable {
             RandomOperatorDebt debt = oracle.debts(job.name()).get(shard);
             Set<Item> rows = archive(job).shard(shard);
             if (debt.owes && passes(status, shard)) {
-                String broken = debt.objection(rows, oracle.selected(job.name()), oracle::tolerates);
+                String broken = debt.objection(rows, oracle.selected(job.name()));
                 require(broken == null, String.valueOf(broken), "%s %d has %s, %s", job.name(), shard, rows, debt);
                 debt.defaultFixed |= debt.released && job.priority() != null && !isMigrated(job);
             } else if (debt.owes) {
@@ -354,14 +352,6 @@ final class RandomOperatorSite implements AutoCloseable {
                                 && (job.priority() != null || !debt.owesPriority));
     }
 
-    private boolean excusesVerdict(RandomOperatorJobFile job, int shard) {
-        RandomOperatorDebt debt = oracle.debts(job.name()).get(shard);
-        return oracle.excuses(job.name(), shard)
-                || (debt.owes
-                        && !debt.released
-                        && debt.owesPriority != (job.priority() != null)
-                        && oracle.tolerates(RandomOperatorIssue.TOP_UP_UNDER_OTHER_COLUMNS));
-    }
 
     /** Says so only of a shard with a source that waits for the gate. */
     private boolean mustVerify(RandomOperatorJobFile job, int shard) {

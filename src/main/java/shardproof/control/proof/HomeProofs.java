@@ -243,16 +243,12 @@ public final class HomeProofs {
         return !verifiedSince && (owner.doubts() > 0 || state.verdict() == Verdict.MISMATCH);
     }
 
-    /** A remainder names the archive in which it was made, which may be a copy that the other records have left. */
-    private List<Provable> atPresentHomes(Obligation obligation) {
-        List<Provable> lineage = lineage(obligation);
-        Set<String> folders = lineage.stream()
-                .filter(record -> record.remainder() == null)
-                .map(record -> record.home().folder())
-                .collect(Collectors.toSet());
+    /** A remainder or an earlier verdict names the archive in which it was made, which may be a copy that the job has left. */
+private List<Provable> atPresentHomes(Obligation obligation) {
+List<Provable> lineage = lineage(obligation);
         return lineage.stream()
                 .map(record -> record instanceof Heir heir
-                                && !folders.contains(heir.home().folder())
+                                && !heir.home().folder().equals(obligation.home().folder())
                         ? heir.with(obligation.home().withNode(null))
                         : record)
                 .toList();
