@@ -16,9 +16,10 @@ public sealed interface ErasureTask<R extends Result> extends ProofTask<R> {
     record SumSelected(List<Stored> scans, ProofTask.Pick pick, List<StoredSelector> added)
             implements ErasureTask<SelectedSums>, Kept<SelectedSums> {}
 
-    /** Reads the compared rows of some shards again, and sums them up by tenant. */
+    /** Reads the compared rows of some shards again, and sums them up by tenant. Without {@code keys} it takes them all. */
     @JsonTypeName("sum-tenants")
-    record SumTenants(List<Stored> scans, ProofTask.Reading reading, List<Integer> shards)
+    record SumTenants(
+            List<Stored> scans, ProofTask.Reading reading, ProofTask.@Nullable Keys keys, List<Integer> shards)
             implements ErasureTask<TenantSums>, Kept<TenantSums> {}
 
     /** Stores a tally in the evidence and names it, unless it does not add up to {@code rows}. */
@@ -34,6 +35,10 @@ public sealed interface ErasureTask<R extends Result> extends ProofTask<R> {
     @JsonTypeName("compare-tallies")
     record CompareTallies(List<Addends> archive, List<String> tallies, List<String> accepted)
             implements ErasureTask<ClosestTally> {}
+
+    /** Names those of the tallies in which each tenant has its rows of {@code rest}, and either all or none of its {@code later} ones. */
+    @JsonTypeName("fit-tallies")
+    record FitTallies(Addends rest, Addends later, List<String> tallies) implements ErasureTask<Result.Named> {}
 
     /**
      * One shard's tally, as a sum of parts.

@@ -3,6 +3,7 @@ package shardproof.worker;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
@@ -45,6 +46,7 @@ record ErasureRunner(TaskContext context, TaskStores stores, InputReader reader)
                                 : List.of());
             }
             case ErasureTask.CompareTallies task -> compare(task);
+            case ErasureTask.FitTallies task -> fit(task);
         };
     }
 
@@ -89,14 +91,19 @@ record ErasureRunner(TaskContext context, TaskStores stores, InputReader reader)
                 .toList();
         var tenants = new TenantDigests(context.job);
         try (var scanner = new ReadingScanner(context, context.job, task.reading())) {
-            new SecondRead(context, stores, reader)
-                    .read(
-                            targets,
-                            (_, open, role) -> scanner.scan(
-                                    open.apply(role),
-                                    role,
-                                    (cell, _) -> shards.contains(cell / RowBatch.BUCKETS),
-                                    batch -> tenants.add(batch, false)));
+            KeyShares.forEach(
+                    task.keys(),
+                    context,
+                    stores,
+                    keys -> new SecondRead(context, stores, reader)
+                            .read(
+                                    targets,
+                                    (_, open, role) -> scanner.scan(
+                                            open.apply(role),
+                                            role,
+                                            (cell, key) ->
+                                                    shards.contains(cell / RowBatch.BUCKETS) && keys.wants(cell, key),
+                                            batch -> tenants.add(batch, false))));
         }
         return tenants.store(stores.scratch());
     }
@@ -140,6 +147,27 @@ record ErasureRunner(TaskContext context, TaskStores stores, InputReader reader)
                 .toList();
         return new ClosestTally(
                 closest, damaged.isEmpty() ? null : stores.evidence().put(Json.bytes(damaged)), owed.total(), null);
+    }
+
+    private Result.Named fit(ErasureTask.FitTallies task) throws IOException {
+        Tally rest = tally(task.rest());
+        Tally later = tally(task.later());
+        List<String> fitting = new ArrayList<>();
+        for (String name : task.tallies()) {
+            Tally owed = stores.evidence()
+                    .find(name)
+                    .map(stored -> Tally.open(stored, keyOf(task.rest())))
+                    .orElse(null);
+            if (rest != null
+                    && later != null
+                    && owed != null
+                    && owed.differingFrom(rest).stream()
+                            .allMatch(tenant ->
+                                    owed.of(tenant).equals(rest.of(tenant).plus(later.of(tenant))))) {
+                fitting.add(name);
+            }
+        }
+        return new Result.Named(fitting);
     }
 
     private static Tally accepting(byte[] stored, ErasureTask.CompareTallies task, ColumnType type, Tally now) {

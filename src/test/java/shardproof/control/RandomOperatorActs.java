@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.toSet;
 import static shardproof.control.RandomOperatorArchive.SHARDS;
 import static shardproof.control.RandomOperatorModel.require;
 
-import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,9 +56,10 @@ final class RandomOperatorActs {
                 .flatMap(each -> oracle.open(each.name()).stream())
                 .toList();
         if (act.isEmpty()) {
-// The command may first have closed an erasure whose rows are back.
-site.noteClosures();
-require(site.isMigrated(job)
+            // The command may first have closed an erasure whose rows are back.
+            site.noteClosures();
+            require(
+                    site.isMigrated(job)
                             || others.stream().anyMatch(other -> other.valuesLost)
                             || others.stream()
                                     .anyMatch(other -> other.choice.equals(choice) && !other.openFor.equals(names))
@@ -68,7 +68,7 @@ require(site.isMigrated(job)
                     SOUND_ACT,
                     "%s",
                     choice);
-return false;
+            return false;
         }
 
         site.noteClosures();
@@ -183,13 +183,7 @@ return false;
         for (int shard : SHARDS) {
 
             RandomOperatorDebt debt = oracle.debts(job.name()).get(shard);
-            require(
-                    !site.hasLoss(job, shard)
-                            ,
-                    AFTER_LOSS,
-                    "%s, %s",
-                    job.name(),
-                    debt);
+            require(!site.hasLoss(job, shard), AFTER_LOSS, "%s, %s", job.name(), debt);
         }
     }
 

@@ -46,7 +46,6 @@ final class RandomOperatorDebt {
     /** The open bugs by which a sound archive may be refused, until the whole shard is accepted. */
     final Set<RandomOperatorIssue> refusedBy = EnumSet.noneOf(RandomOperatorIssue.class);
 
-
     private final Set<Set<Item>> owedBefore = new HashSet<>();
 
     RandomOperatorDebt copy() {
@@ -76,9 +75,7 @@ final class RandomOperatorDebt {
         Set<Item> settled = Sets.intersection(archive, left);
         // A shard with only a certificate or check may gain rows, so it has to fail only if it is exactly as it was
         // before.
-        if (!Collections.disjoint(settled, forbidden)
-                && (released
-                        || owedBefore.contains(archive))) {
+        if (!Collections.disjoint(settled, forbidden) && (released || owedBefore.contains(archive))) {
             return RETURN;
         }
         // A redacted row whose original is back has been judged above.

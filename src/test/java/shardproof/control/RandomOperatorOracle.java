@@ -78,8 +78,6 @@ final class RandomOperatorOracle {
         return copy;
     }
 
-    
-
     /** Whether an open bug explains the refusal of a sound shard. */
     boolean excuses(String job, int shard) {
         return debts(job).get(shard).refusedBy.stream().anyMatch(tolerance);

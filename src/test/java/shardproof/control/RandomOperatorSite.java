@@ -103,9 +103,8 @@ final class RandomOperatorSite implements AutoCloseable {
     }
 
     boolean hasLoss(RandomOperatorJobFile job, int shard) {
-        return RandomOperatorDebt.LOSS.equals(oracle.debts(job.name())
-                .get(shard)
-                .objection(archive(job).shard(shard), oracle.selected(job.name())));
+        return RandomOperatorDebt.LOSS.equals(
+                oracle.debts(job.name()).get(shard).objection(archive(job).shard(shard), oracle.selected(job.name())));
     }
 
     void put(RandomOperatorArchive archive) {
@@ -351,7 +350,6 @@ final class RandomOperatorSite implements AutoCloseable {
                                 && debt.keptUntil <= job.keptUntil()
                                 && (job.priority() != null || !debt.owesPriority));
     }
-
 
     /** Says so only of a shard with a source that waits for the gate. */
     private boolean mustVerify(RandomOperatorJobFile job, int shard) {

@@ -107,7 +107,8 @@ final class AcceptedTenants {
 
     private CompletableFuture<Void> take(
             Changed closest, Changed left, @Nullable Changed stored, Now now, SelectedSums pending) {
-        if (!closest.differs()
+        if (ProofRule.ownLine(custody, owed).contains(left.record())
+                && !closest.differs()
                 && !left.differs()
                 && (stored == null
                         ? now.pending().erasures().isEmpty()

@@ -31,18 +31,22 @@ import shardproof.rules.custody.OutdatingRule;
 import shardproof.rules.custody.Provable;
 import shardproof.task.SelectedSums;
 
-/** Gives new records their remainders, and closes the erasures that have been carried out. */
+/** Gives new records their tallies and remainders, and closes the erasures that have been carried out. */
 public record ErasureUpkeep(ScannedArchive scanned, String caller) {
     /** For the end of a run. Whatever goes wrong is left to the next one. */
     public static CompletableFuture<?> after(
             Session session, ListingSnapshot listing, Housekeeping housekeeping, String caller) {
         JobState job = session.state();
-        return job.temporary() || !session.ledger.hasOpenErasures()
+        List<Provable> topUps = TopUpTallies.uncounted(job);
+        return job.temporary() || (topUps.isEmpty() && !session.ledger.hasOpenErasures())
                 ? Futures.done()
                 : TaskFailures.succeeds(housekeeping
                         .plan(listing, List.of(FileRole.ARCHIVE))
                         .thenCompose(planned -> ScannedArchive.of(session, listing))
-                        .thenCompose(scanned -> scanned.watch(new ErasureUpkeep(scanned, caller).run())));
+                        .thenCompose(scanned -> scanned.watch(TopUpTallies.count(scanned, topUps)
+                                .thenCompose(counted ->
+                                        topUps.isEmpty() ? completedFuture(scanned) : scanned.withAllErasures())
+                                .thenCompose(now -> new ErasureUpkeep(now, caller).run()))));
     }
 
     CompletableFuture<Void> run() {

@@ -78,7 +78,7 @@ record Tallies(ScannedArchive scanned) {
         Stream<CompletableFuture<TenantSums>> read = uncounted
                 .batches(scanned.sides().listing().bytes())
                 .stream()
-                .map(batch -> new ErasureTask.SumTenants(batch.stored(), reading, shards))
+                .map(batch -> new ErasureTask.SumTenants(batch.stored(), reading, null, shards))
                 .map(task ->
                         session.scans.watchSecondRead(FileRole.ARCHIVE, session.run(FileRole.ARCHIVE, task, task)));
         Stream<CompletableFuture<TenantSums>> counted = scans.stream()

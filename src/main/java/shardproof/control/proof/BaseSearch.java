@@ -3,13 +3,16 @@ package shardproof.control.proof;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import shardproof.control.runtime.Futures;
 import shardproof.control.scans.ScanStage;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Digest;
@@ -20,10 +23,12 @@ import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.SurplusRule;
 import shardproof.rules.custody.TopUpRule;
 import shardproof.task.CompareResult;
+import shardproof.task.ErasureTask;
 import shardproof.task.ProofSums;
 import shardproof.task.ProofTask;
 import shardproof.task.SelectedSums;
 import shardproof.task.StoredSelector;
+import shardproof.task.TenantSums;
 
 /**
  * Finds a top-up's base by reading, where no digest adds up with the later rows to the archive's. That is so if the owed rows were
@@ -69,19 +74,59 @@ public final class BaseSearch {
         }
         ProofTask.Reading scanned = readings.scanned(job.terms(), job.context().hashKey());
         return sum(new ProofTask.Pick(scanned, null, new ProofTask.Keys(later.keys(), false), List.of()))
-                .thenCompose(own -> firstFit(own.give(shard, later.rows()) ? attempts : List.of(), stored.count()))
-                .thenApply(fit -> fit.map(attempt -> TopUp.within(
-                        archive,
-                        attempt.rest().erased().isEmpty() ? stored : left,
-                        later.rows(),
-                        attempt.record().digest())));
+                .thenCompose(own -> !own.give(shard, later.rows())
+                        ? completedFuture(Optional.<TopUp>empty())
+                        : firstFit(attempts, stored.count())
+                                .thenCompose(fit -> fit.isEmpty()
+                                        ? byTenants(scanned, stored)
+                                        : completedFuture(fit.map(attempt -> TopUp.within(
+                                                archive,
+                                                attempt.rest().erased().isEmpty() ? stored : left,
+                                                later.rows(),
+                                                attempt.record().digest())))));
     }
 
-    private Stream<Attempt> attempts(List<StoredSelector> erased, Digest rest) {
-        List<Provable> possible = records.stream()
+    /** An acceptance of some tenants has taken in only their later rows, which its tally tells from the others. */
+    private CompletableFuture<Optional<TopUp>> byTenants(ProofTask.Reading scanned, Digest rest) {
+        Map<String, Provable> counted = new LinkedHashMap<>();
+        possible(rest).stream()
+                .filter(TopUpRule::mayBeAccepted)
+                .filter(record -> record.isReadAs(job.terms(), scanned.hashKey()))
+                .forEach(record ->
+                        Stream.ofNullable(job.custody().tallyOf(record)).forEach(name -> counted.put(name, record)));
+        if (counted.isEmpty()) {
+            return completedFuture(Optional.empty());
+        }
+        return Futures.each(
+                        List.of(true, false),
+                        others -> files.sumTenants(scanned, new ProofTask.Keys(later.keys(), others), shard))
+                .thenCompose(parts -> {
+                    List<ErasureTask.Addends> both = Lists.transform(
+                            parts,
+                            part -> new ErasureTask.Addends(shard, scanned.hashKey(), null, part.parts(), List.of()));
+                    List<String> names =
+                            TenantSums.of(parts).crowded().isEmpty() ? List.copyOf(counted.keySet()) : List.of();
+                    return files.sides()
+                            .failures()
+                            .watch(files.sides()
+                                    .session()
+                                    .run(new ErasureTask.FitTallies(both.getFirst(), both.getLast(), names)));
+                })
+                .thenApply(fitting -> fitting.names().stream()
+                        .findFirst()
+                        .map(counted::get)
+                        .map(record -> new TopUp(rest, later.rows(), null, record.digest())));
+    }
+
+    private List<Provable> possible(Digest rest) {
+        return records.stream()
                 .filter(record -> mayHold(record, rest))
                 .filter(new SurplusRule(job.custody())::admits)
                 .toList();
+    }
+
+    private Stream<Attempt> attempts(List<StoredSelector> erased, Digest rest) {
+        List<Provable> possible = possible(rest);
         return possible.isEmpty()
                 ? Stream.empty()
                 : ProofRule.withFilesToTry(possible).stream()

@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
@@ -244,11 +243,13 @@ public final class HomeProofs {
     }
 
     /** A remainder or an earlier verdict names the archive in which it was made, which may be a copy that the job has left. */
-private List<Provable> atPresentHomes(Obligation obligation) {
-List<Provable> lineage = lineage(obligation);
+    private List<Provable> atPresentHomes(Obligation obligation) {
+        List<Provable> lineage = lineage(obligation);
         return lineage.stream()
                 .map(record -> record instanceof Heir heir
-                                && !heir.home().folder().equals(obligation.home().folder())
+                                && !heir.home()
+                                        .folder()
+                                        .equals(obligation.home().folder())
                         ? heir.with(obligation.home().withNode(null))
                         : record)
                 .toList();

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import shardproof.control.scans.ScanStage;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Heir;
+import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Provable;
@@ -34,17 +35,35 @@ final class ReturnedRows {
         surplus = new SurplusRule(custody);
     }
 
-    /** For each of these shards that holds all rows of a record from before an act, one such record. */
+    /** Records from before an act, all of whose rows are in these shards. */
     CompletableFuture<List<Provable>> find(
             Collection<Integer> shards, Function<Provable, List<ProofTask.Reading>> readings, ScannedSums known) {
+        // The last obligation may owe rows that an earlier one has given up, so only its records are looked for among
+        // other rows.
+        return find(
+                        shards.stream().map(shard -> List.of(custody.open(shard).getLast())),
+                        Prover.Picks.BOTH,
+                        readings,
+                        known)
+                .thenCombine(
+                        find(shards.stream().map(custody::open), Prover.Picks.ALL_IN_SCOPE, readings, known),
+                        (among, exact) -> Stream.concat(among.stream(), exact.stream())
+                                .distinct()
+                                .toList());
+    }
+
+    private CompletableFuture<List<Provable>> find(
+            Stream<List<Obligation>> byShard,
+            Prover.Picks picks,
+            Function<Provable, List<ProofTask.Reading>> readings,
+            ScannedSums known) {
         var prover = Prover.ofReturns(
-                shards.stream()
-                        .map(this::erasedIn)
+                byShard.map(this::erasedFrom)
                         .filter(records -> !records.isEmpty())
                         .toList(),
                 erasures);
         prover.byDigest(known::gives);
-        return prover.byReading(ScannedFiles.ofArchive(sides, archive), Prover.Picks.BOTH, readings, known.sums())
+        return prover.byReading(ScannedFiles.ofArchive(sides, archive), picks, readings, known.sums())
                 .thenApply(read -> Lists.transform(prover.proofs(), Prover.Proof::by));
     }
 
@@ -67,9 +86,8 @@ final class ReturnedRows {
                 .orElseGet(() -> completedFuture(false));
     }
 
-    /** The last obligation decides, since it may owe rows that an earlier one has given up. */
-    private List<Provable> erasedIn(int shard) {
-        List<Provable> lineage = custody.lineage(custody.open(shard).getLast());
+    private List<Provable> erasedFrom(List<Obligation> owed) {
+        List<Provable> lineage = custody.lineage(owed);
         return lineage.stream().noneMatch(record -> record.remainder() != null)
                 ? List.of()
                 : Stream.concat(

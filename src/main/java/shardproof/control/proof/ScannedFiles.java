@@ -32,6 +32,7 @@ import shardproof.task.Result;
 import shardproof.task.SelectedSums;
 import shardproof.task.StoredSelector;
 import shardproof.task.Task;
+import shardproof.task.TenantSums;
 
 /**
  * The files of the archive, or of some shards' sources, as a round has scanned them.
@@ -140,6 +141,20 @@ record ScannedFiles(ScanStage sides, Map<Integer, ScanStage.Scans> byOwner) impl
                                 SelectedSums.NONE))
                         .toList())
                 .thenApply(SelectedSums::of);
+    }
+
+    /** The archive's rows of one shard that these keys pick, by tenant. */
+    CompletableFuture<TenantSums> sumTenants(ProofTask.Reading reading, ProofTask.Keys keys, int shard) {
+        var unknown = new TenantSums(List.of(), Set.of(shard));
+        return sides.failures()
+                .all(scansOf(FileRole.ARCHIVE).batches(sides.listing().bytes()).stream()
+                        .map(batch -> sum(
+                                FileRole.ARCHIVE,
+                                batch,
+                                new ErasureTask.SumTenants(batch.stored(), reading, keys, List.of(shard)),
+                                unknown))
+                        .toList())
+                .thenApply(TenantSums::of);
     }
 
     /** A lost scan is made again. An earlier manifest or shard map cannot be, so the pick then finds nothing. */

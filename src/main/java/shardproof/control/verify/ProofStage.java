@@ -59,7 +59,7 @@ final class ProofStage {
     /** Replaces each comparison, all of which have ended, by one that knows what became of the shard's obligations. */
     void apply(Map<Integer, CompletableFuture<ShardComparison>> compared, List<Integer> judged) {
         List<Integer> withoutSource = new ArrayList<>();
-List<Integer> moving = new ArrayList<>();
+        List<Integer> moving = new ArrayList<>();
         Map<Integer, HeirSearch.EqualSides> equal = new TreeMap<>();
         for (int shard : judged) {
             CompletableFuture<ShardComparison> found = requireNonNull(compared.get(shard));
@@ -73,15 +73,18 @@ List<Integer> moving = new ArrayList<>();
             } else if (!found.isCompletedExceptionally()
                     && (!found.join().facts().differs() || found.join().facts().topUp() != null)) {
                 equal.put(shard, equalSides(found.join()));
-} else if (!found.isCompletedExceptionally() && hasAnotherHome(shard)) {
-moving.add(shard);
-}
-}
-if (!moving.isEmpty()) {
-CompletableFuture<Void> searched = inArchive().thenCompose(proofs -> proofs.search(moving))
-  .thenAccept(all -> all.forEach((shard, found) -> whateverTheVerdict.put(shard, Proofs.ofHomes(found.proofs().homes()))));
-moving.forEach(shard -> compared.computeIfPresent(shard, (_, found) -> searched.thenCompose(done -> found)));
-}
+            } else if (!found.isCompletedExceptionally() && hasAnotherHome(shard)) {
+                moving.add(shard);
+            }
+        }
+        if (!moving.isEmpty()) {
+            CompletableFuture<Void> searched = inArchive()
+                    .thenCompose(proofs -> proofs.search(moving))
+                    .thenAccept(all -> all.forEach((shard, found) -> whateverTheVerdict.put(
+                            shard, Proofs.ofHomes(found.proofs().homes()))));
+            moving.forEach(
+                    shard -> compared.computeIfPresent(shard, (_, found) -> searched.thenCompose(done -> found)));
+        }
         if (!withoutSource.isEmpty()) {
             CompletableFuture<SortedMap<Integer, ArchiveProofs.Found>> searched =
                     inArchive().thenCompose(proofs -> proofs.search(withoutSource));
@@ -111,11 +114,13 @@ moving.forEach(shard -> compared.computeIfPresent(shard, (_, found) -> searched.
     }
 
     /** Owed rows follow their archive even while the shard's source differs from it. */
-private boolean hasAnotherHome(int shard) {
-return !job.temporary() && job.custody().open(shard).stream().anyMatch(owed -> !owed.home().hasFolderOf(job.home(null)));
-}
+    private boolean hasAnotherHome(int shard) {
+        return !job.temporary()
+                && job.custody().open(shard).stream()
+                        .anyMatch(owed -> !owed.home().hasFolderOf(job.home(null)));
+    }
 
-private Proofs of(Decision decision) {
+    private Proofs of(Decision decision) {
         HeirSearch.Found found = ifVerified.get(decision.shard());
         if (found == null) {
             return whateverTheVerdict.getOrDefault(decision.shard(), Proofs.NONE);
