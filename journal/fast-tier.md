@@ -29,8 +29,8 @@ The memory and the heap together brought the CPU time to 646 s, and were not mea
 A file system in memory was chosen over the simulation's log and store. Scenarios copy, damage and reopen their state as files, and so they keep the real log and run unchanged.
 CI still runs them on a disk. PBKDF2 keeps its iterations, since a switch for fewer would be in the product.
 
-Two test methods moved to the slow tier, because they wait for real timers. `ProtectedRowsTest.aSourceThatCannotBeListedIsNotCalledGone` waits 20 s for a store.
-`TimerListingTest.jobsOverOneArchiveShareItsListing` counts rounds of 200 ms. It failed once with 32 tests at a time on six busy cores, we think because only idle jobs share a listing.
+One test method moved to the slow tier, because it waits for a real timer: `ProtectedRowsTest.aSourceThatCannotBeListedIsNotCalledGone` waits 20 s for a store.
+`TimerListingTest.jobsOverOneArchiveShareItsListing` counts rounds of 200 ms. It failed once with 32 tests at a time on six busy cores, and was moved too, until [the cause](bugs/busy-jobs-share-no-listing.md) was mended.
 
 ## What a test must now respect
 

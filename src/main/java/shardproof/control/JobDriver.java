@@ -48,6 +48,9 @@ final class JobDriver {
     /** A job lists for itself if the one whose listing it was to share takes this much longer than the timer's period. */
     private static final int SHARING_PATIENCE_TICKS = 900 * Environment.TICKS_PER_SECOND;
 
+    /** A job that is due waits this long for the busy jobs of its archive, since only idle ones can share a listing. */
+    private static final int GATHERING_TICKS = 60 * Environment.TICKS_PER_SECOND;
+
     final Session session;
     final Findings findings;
     final WorkingSets.WorkingSet room;
@@ -61,6 +64,7 @@ final class JobDriver {
     private boolean stepIsNext;
 
     private long ticksSinceListing;
+    private long busyTicks;
 
     JobDriver(Session session, WorkingSets workingSets, Precedence precedence) {
         this.precedence = precedence;
@@ -125,7 +129,8 @@ final class JobDriver {
     JobStatus.@Nullable Progress tick(Collection<JobDriver> all) {
         session.tick();
         ticksSinceListing = detector.isListingAll() ? 0 : ticksSinceListing + 1;
-        if (ticksSinceListing == session.environment.relistTicks() && ticksSinceListing > 0) {
+        busyTicks = isBusy() ? busyTicks + 1 : 0;
+        if (isDue(all)) {
             ticksSinceListing = 0;
             if (hasVerdicts()) {
                 relistWith(all.stream().filter(this::canServe).toList());
@@ -140,6 +145,21 @@ final class JobDriver {
                                 session.finishedTasks(),
                                 session.scheduler.activity(session.job.name()),
                                 session.scheduler.stall(session.job.name()));
+    }
+
+    private boolean isDue(Collection<JobDriver> all) {
+        long period = session.environment.relistTicks();
+        if (period == 0 || ticksSinceListing < period) {
+            return false;
+        }
+        return ticksSinceListing >= period + GATHERING_TICKS
+                || all.stream()
+                        .filter(job -> job.isBusy() && job.busyTicks < GATHERING_TICKS)
+                        .noneMatch(job -> job.hasVerdicts() && SharedListing.serves(session, job.session));
+    }
+
+    private boolean isBusy() {
+        return tidying || !detector.isIdle();
     }
 
     private boolean hasVerdicts() {

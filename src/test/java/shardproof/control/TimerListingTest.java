@@ -1,5 +1,7 @@
 package shardproof.control;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import com.google.common.util.concurrent.Uninterruptibles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.verdicts;
 import static shardproof.reconcile.Verdict.VERIFIED;
@@ -12,7 +14,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,9 +54,8 @@ class TimerListingTest extends OnSite {
     }
 
     @ParameterizedTest
-    @CsvSource({"folder,false", "folder,true", "months,true", "iceberg,true", "delta,false"})
-    @Tag("slow") // It counts rounds of a real timer, within which the listings must end.
-    void jobsOverOneArchiveShareItsListing(String format, boolean live) throws Exception {
+    @CsvSource({"folder,false,0", "folder,true,0", "months,true,0", "iceberg,true,0", "delta,false,0", "folder,false,300", "folder,true,300"})
+    void jobsOverOneArchiveShareItsListing(String format, boolean live, int sourceDelayMillis) throws Exception {
         EditableTable table = switch (format) {
             case "iceberg" -> new EditableIceberg(site.path("history"));
             case "delta" -> new EditableDelta(site.path("history"));
@@ -93,7 +93,11 @@ class TimerListingTest extends OnSite {
                 }
                 site.store.always(Moment.BEFORE_LISTING, "/history/", () -> asked.add("archive"));
                 site.store.always(Moment.BEFORE_LISTING, "/export10/", () -> asked.add("source"));
+                // A listing then outlasts the timer's period.
+                var delay = new AtomicInteger(sourceDelayMillis);
+                site.store.always(Moment.BEFORE_LISTING, "/export", () -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(delay.get())));
                 double ofThree = archiveListingsARound(asked);
+                delay.set(0);
 
                 append(table, 21);
                 Site.await(() -> ledger.state("wave20").shard(0).verdict() == VOID);
@@ -109,7 +113,7 @@ class TimerListingTest extends OnSite {
 
                 site.call(new Request.Forget("wave30"));
                 site.verifyAs(job.apply(10));
-                assertThat(ofThree).isLessThan(2 * archiveListingsARound(asked));
+                assertThat(ofThree).isLessThan((sourceDelayMillis == 0 ? 2 : 1.5) * archiveListingsARound(asked));
             }
         }
     }
