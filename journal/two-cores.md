@@ -19,7 +19,7 @@ Two tests failed, and neither had its limit, timing or workload changed.
 
 A leader in `MajorityTest` lost its term. Fourteen classes were marked `@Execution(CONCURRENT)`, so that their methods would wait side by side. With several forks, Surefire hands out one class
 at a time, and that is all it did. With one fork, JUnit gets all classes at once, and so `MajorityTest` ran beside the classes that followed it, a load test among them.
-Now only methods are marked. The class takes 85 s in place of 206, and passes.
+Now only methods are marked. The class takes 85 s in place of 206, and passes. That hid [a leader's impatience](bugs/leader-resigns-at-a-hitch.md), which was mended later.
 
 ## A restart that took too long
 

@@ -1,7 +1,5 @@
 package shardproof.log.raft.ratis;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -11,12 +9,18 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.TimeDuration;
 
 /**
- * Decides when a node calls an election, and how long it waits for votes. Ratis draws each such timeout between the
+ * Decides when a node calls an election, how long it waits for votes, and when a leader gives up. Ratis draws each such timeout between the
  * shortest and the longest, on the thread that then waits. It also derives the heartbeats' pace from the shortest, which
  * must stay, since the followers' timeouts may not have grown. Only the thread's name tells these uses apart.
  */
 final class ElectionTimeouts implements DivisionProperties {
     private static final Duration POLL = Duration.ofMillis(100);
+
+    /**
+     * How long a leader stays without word from a majority. No answer rests on this, since a majority confirms each. It is
+     * as long as a commit may take, so that a follower's hitch on a busy machine ends no term.
+     */
+    private static final Duration LEADER_PATIENCE = RatisSettings.commitTimeout(0);
 
     /** What a thread's shortest timeout was extended by. Its longest must not fall below it meanwhile. */
     private static final ThreadLocal<Duration> DRAWING = new ThreadLocal<>();
@@ -69,9 +73,11 @@ final class ElectionTimeouts implements DivisionProperties {
 
     @Override
     public TimeDuration maxRpcTimeout() {
-        Duration added = requireNonNullElse(DRAWING.get(), extra);
+        Duration drawn = DRAWING.get();
         DRAWING.remove();
-        return settings.maxRpcTimeout().add(added.toMillis(), TimeUnit.MILLISECONDS);
+        return drawn == null
+                ? RatisSettings.millis(LEADER_PATIENCE.plus(extra).toMillis())
+                : settings.maxRpcTimeout().add(drawn.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     @Override

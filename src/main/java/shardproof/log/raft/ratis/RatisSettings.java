@@ -96,7 +96,7 @@ public final class RatisSettings {
         return properties;
     }
 
-    private static TimeDuration millis(long millis) {
+    static TimeDuration millis(long millis) {
         return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
     }
 }

@@ -212,6 +212,24 @@ class MajorityTest {
         }
     }
 
+    /** A busy machine keeps a node from running for longer than an election timeout. */
+    @Test
+    @Execution(CONCURRENT)
+    void aLeaderOutlastsAHitchOfItsOnlyFollower() throws IOException {
+        try (var cluster = started(3)) {
+            cluster.besides(cluster.write()).getFirst().stop();
+            Node leader = cluster.write();
+            Log log = leader.log;
+
+            leader.isolate(true);
+            TestCluster.sleep(1300);
+            cluster.heal();
+
+            log.append(ListMachine.entry("after")).join();
+            assertThat(cluster.agreed()).containsExactly("verdict", "after");
+        }
+    }
+
     /** Marks that were on their way at the wipe land without their anchors. */
     @ParameterizedTest
     @Execution(CONCURRENT)
