@@ -8,7 +8,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from pathlib import Path
 
 from api import Api, NoAnswer
@@ -50,27 +50,14 @@ class Bench:
         self._finish(self._start())
         self._check()
 
-    def restart(self) -> str:
-        with self._busy():
+    def restart(self, crowd: Callable[[], AbstractContextManager[None]] = nullcontext) -> str:
+        with self._busy(), crowd():
             began = time.monotonic()
             for node in self._cluster.controls:
                 node.kill()
             self._cluster.end_faults()
             self._call("status", {"name": "small"})
             return f"a status after {time.monotonic() - began:.1f} s"
-
-    def restart_among_busy_threads(self) -> str:
-        # They stay in this session. The kernel divides a core among sessions first, and all the nodes are only one.
-        loops = [
-            subprocess.Popen(["sh", "-c", "while kill -0 $PPID; do :; done"])
-            for _ in range(3 * len(os.sched_getaffinity(0)))
-        ]
-        try:
-            return self.restart()
-        finally:
-            for loop in loops:
-                loop.kill()
-                loop.wait()
 
     def lose_leader(self) -> str:
         bucket, leader = self._bucket, self._cluster.recover()
@@ -231,7 +218,8 @@ class Bench:
 
 KINDS: dict[str, Callable[[Bench], str]] = {
     "restart": Bench.restart,
-    "busy-restart": Bench.restart_among_busy_threads,
+    "busy-restart": lambda bench: bench.restart(lambda: _busy_threads(own_sessions=True)),
+    "busy-session-restart": lambda bench: bench.restart(lambda: _busy_threads(own_sessions=False)),
     "lost-leader": Bench.lose_leader,
     "slow-worker": Bench.slow_worker,
     "many-jobs": Bench.many_jobs,
@@ -240,6 +228,21 @@ KINDS: dict[str, Callable[[Bench], str]] = {
     "forgotten-connections": Bench.forget_connections,
     "hung-store": Bench.hung_store,
 }
+
+
+@contextmanager
+def _busy_threads(own_sessions: bool) -> Iterator[None]:
+    """Three for each core. The kernel divides the cores among sessions first, and all the nodes are only one."""
+    loops = [
+        subprocess.Popen(["sh", "-c", "while kill -0 $PPID; do :; done"], start_new_session=own_sessions)
+        for _ in range(3 * len(os.sched_getaffinity(0)))
+    ]
+    try:
+        yield
+    finally:
+        for loop in loops:
+            loop.kill()
+            loop.wait()
 
 
 @contextmanager
