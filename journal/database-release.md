@@ -60,7 +60,7 @@ The scheduler gave a lost worker's task to another after 5 s, but that worker mi
 | Keep a lost worker's place until it reports. | A dead one never does. |
 | **A `ConnectionLease` of 10 s, which each answer to a poll renews** | Chosen. The worker aborts its connection when that ends. |
 
-The leader counts a connection until its worker no longer names the task, or for one term after taking the task away. A new leader that has jobs waits one term. So a killed worker or leader now costs a table's read 10 s more.
+The leader counts a connection until its worker no longer names the task, or for one term after that worker's last poll. A new leader that has jobs waits one term, so a killed leader costs a table's read 10 s more. [A slice's term is shorter](bugs/lost-slice-waits-for-two-leases.md).
 `DatabaseFaultsTest` cuts a worker off in mid-slice. **A paused worker still keeps its connection** until it wakes.
 We first had the server drop a client after 10 s of silence (9b4e7259). But a server also takes a client for silent while that drains its socket's buffers, so a read at 40 KB a second never ended.
 PostgreSQL 14 and later on Linux is asked to look for a closed socket during a count. Only a connection limit on the database's user holds in every case.

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param careful the task has been lost with several workers: report each file before reading it
  * @param light it is small and mostly waits for a store, so it takes only one share of a task's place and memory
  * @param places the {@link ListingResult.Located#id} of the answer on which the leader has admitted the worker, if it has
- * @param load what it asks of a database server, which only the leader needs to know
+ * @param load what it asks of a database server
  */
 public record Assignment(
         String id,

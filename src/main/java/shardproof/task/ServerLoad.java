@@ -3,7 +3,9 @@ package shardproof.task;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import shardproof.input.database.ConnectionLease;
 import shardproof.input.database.ReadLimits;
 import shardproof.job.Job;
 import shardproof.job.SourceDatabase;
@@ -17,6 +19,11 @@ public record ServerLoad(SourceDatabase database, long rows) {
 
     /** A slice's chunk counts so many bytes for each row, so that tasks of slices are about as large as those of files. */
     public static final long BYTES_PER_ROW = 256;
+
+    /** That of the task's {@link ConnectionLease}. */
+    public Duration leaseTerm() {
+        return rows == 0 ? ConnectionLease.TERM : ConnectionLease.SLICE_TERM;
+    }
 
     /** Null if the task reads no database. {@code owner} is the shard whose source it works on, if any. */
     public static @Nullable ServerLoad of(Job job, int owner, Task<?> any) {

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -217,7 +218,11 @@ public final class Worker implements AutoCloseable {
         for (Assignment assignment : reply.tasks()) {
             if (held.add(assignment.id())) {
                 if (reply.connected().contains(assignment.id())) {
-                    connectionLeases.put(assignment.id(), new ConnectionLease(askedAtNanos));
+                    connectionLeases.put(
+                            assignment.id(),
+                            new ConnectionLease(
+                                    askedAtNanos,
+                                    Objects.requireNonNull(assignment.load()).leaseTerm()));
                 }
                 sharesTaken.addAndGet(assignment.shares());
                 threads.execute(() -> executeUnderLease(assignment));

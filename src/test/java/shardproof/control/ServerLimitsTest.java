@@ -68,9 +68,9 @@ class ServerLimitsTest {
         pass(1);
         workers.removeAll(running.keySet());
         running.clear();
-        pass(7);
+        pass(6);
         assertThat(running.values()).as("the lost worker may only be cut off").isEmpty();
-        pass(TERM_SECONDS);
+        pass(1);
         assertThat(running.values()).containsExactly("a");
 
         scheduler.cancel("a");
@@ -79,6 +79,18 @@ class ServerLimitsTest {
         running.clear();
         pass(1);
         assertThat(running.values()).containsExactly("b");
+    }
+
+    @Test
+    void aLostWorkersCountIsWaitedForUntilItsLongerLeaseHasEnded() {
+        submit("count", "one/app", 1, null, 0);
+        pass(1);
+        workers.removeAll(running.keySet());
+        running.clear();
+        pass(TERM_SECONDS - 1);
+        assertThat(running.values()).isEmpty();
+        pass(2);
+        assertThat(running.values()).containsExactly("count");
     }
 
     @Test
@@ -160,6 +172,10 @@ class ServerLimitsTest {
 
     /** Each slice belongs to a job of its own. */
     private void submit(String id, String place, int connections, Long rowsPerSecond) {
+        submit(id, place, connections, rowsPerSecond, 100);
+    }
+
+    private void submit(String id, String place, int connections, Long rowsPerSecond, long rows) {
         var database = new SourceDatabase("postgresql://reader@" + place, "notes", connections, rowsPerSecond);
         results.put(
                 id,
@@ -171,7 +187,7 @@ class ServerLimitsTest {
                         false,
                         false,
                         null,
-                        new ServerLoad(database, 100))));
+                        new ServerLoad(database, rows))));
     }
 
     private void finish(String id, long rows) {

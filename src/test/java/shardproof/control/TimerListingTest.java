@@ -1,7 +1,5 @@
 package shardproof.control;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import com.google.common.util.concurrent.Uninterruptibles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.verdicts;
 import static shardproof.reconcile.Verdict.VERIFIED;
@@ -9,9 +7,11 @@ import static shardproof.reconcile.Verdict.VOID;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -54,7 +54,15 @@ class TimerListingTest extends OnSite {
     }
 
     @ParameterizedTest
-    @CsvSource({"folder,false,0", "folder,true,0", "months,true,0", "iceberg,true,0", "delta,false,0", "folder,false,300", "folder,true,300"})
+    @CsvSource({
+        "folder,false,0",
+        "folder,true,0",
+        "months,true,0",
+        "iceberg,true,0",
+        "delta,false,0",
+        "folder,false,300",
+        "folder,true,300"
+    })
     void jobsOverOneArchiveShareItsListing(String format, boolean live, int sourceDelayMillis) throws Exception {
         EditableTable table = switch (format) {
             case "iceberg" -> new EditableIceberg(site.path("history"));
@@ -95,7 +103,10 @@ class TimerListingTest extends OnSite {
                 site.store.always(Moment.BEFORE_LISTING, "/export10/", () -> asked.add("source"));
                 // A listing then outlasts the timer's period.
                 var delay = new AtomicInteger(sourceDelayMillis);
-                site.store.always(Moment.BEFORE_LISTING, "/export", () -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(delay.get())));
+                site.store.always(
+                        Moment.BEFORE_LISTING,
+                        "/export",
+                        () -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(delay.get())));
                 double ofThree = archiveListingsARound(asked);
                 delay.set(0);
 

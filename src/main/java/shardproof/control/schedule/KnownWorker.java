@@ -96,7 +96,8 @@ final class KnownWorker {
                 plain.task(),
                 reserved,
                 plain.light() && !reserved,
-                task.addressee == null ? admitted.get(plain.job()) : null));
+                task.addressee == null ? admitted.get(plain.job()) : null,
+                plain.load()));
         grantedShares += granted.getLast().shares();
     }
 

@@ -155,10 +155,10 @@ final class ServerLimits {
     }
 
     private boolean linger(OpenTask task, KnownWorker worker) {
+        // The worker's term began before its last poll arrived, which was within the tick after heardAt.
+        long until = worker.heardAt + 1 + Math.ceilDiv(loadOf(task).leaseTerm().toMillis() * TICKS_PER_SECOND, 1000);
         return !worker.equals(task.reporter)
-                && serverOf(task)
-                        .lingering
-                        .add(new Lingering(worker, task.id(), worker.poll.sequence(), ticks.getAsLong() + LEASE_TICKS));
+                && serverOf(task).lingering.add(new Lingering(worker, task.id(), worker.poll.sequence(), until));
     }
 
     /** Where jobs give one server different limits, the least of those under way holds. */

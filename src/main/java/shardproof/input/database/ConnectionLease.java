@@ -12,17 +12,22 @@ public final class ConnectionLease {
     /** It outlasts an ordinary hitch of the leader, since a count that is broken off starts again. */
     public static final Duration TERM = Duration.ofSeconds(10);
 
+    /** A slice is quickly read again, so its lease is only a little longer than the leader's wait for a silent worker. */
+    public static final Duration SLICE_TERM = Duration.ofMillis(6500);
+
+    private final long termNanos;
     private long endsAtNanos;
 
     /** The term runs from when the worker asked, since the answer may have been long on its way. */
-    public ConnectionLease(long askedAtNanos) {
-        endsAtNanos = askedAtNanos + TERM.toNanos();
+    public ConnectionLease(long askedAtNanos, Duration term) {
+        termNanos = term.toNanos();
+        endsAtNanos = askedAtNanos + termNanos;
     }
 
     /** A lease that has ended stays so. */
     public synchronized void renew(long askedAtNanos) {
         if (holds()) {
-            endsAtNanos = askedAtNanos + TERM.toNanos();
+            endsAtNanos = askedAtNanos + termNanos;
         }
     }
 

@@ -354,7 +354,7 @@ abstract class DatabaseContract extends OnDatabase {
     void aConnectionEndsWithItsLeaseAndItsRowsCountForNothing() throws Exception {
         RowSelection selection = selectLarge();
         database.close();
-        var lease = new ConnectionLease(System.nanoTime());
+        var lease = new ConnectionLease(System.nanoTime(), ConnectionLease.TERM);
         var ended = new FutureTask<>(() -> {
             lease.end();
             return awaitNoReader();

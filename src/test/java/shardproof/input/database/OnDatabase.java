@@ -270,7 +270,7 @@ abstract class OnDatabase {
 
     /** A paused process cannot act on the end of its lease. */
     static ConnectionLease outlastingLease() {
-        return new ConnectionLease(System.nanoTime() + Duration.ofHours(1).toNanos());
+        return new ConnectionLease(System.nanoTime(), Duration.ofHours(1));
     }
 
     static <T> FutureTask<T> inBackground(Callable<T> work) {
