@@ -216,20 +216,6 @@ class Bench:
         return replies[0]
 
 
-KINDS: dict[str, Callable[[Bench], str]] = {
-    "restart": Bench.restart,
-    "busy-restart": lambda bench: bench.restart(lambda: _busy_threads(own_sessions=True)),
-    "busy-session-restart": lambda bench: bench.restart(lambda: _busy_threads(own_sessions=False)),
-    "lost-leader": Bench.lose_leader,
-    "slow-worker": Bench.slow_worker,
-    "many-jobs": Bench.many_jobs,
-    "throttled-store": Bench.throttled_store,
-    "slow-link": Bench.slow_link,
-    "forgotten-connections": Bench.forget_connections,
-    "hung-store": Bench.hung_store,
-}
-
-
 @contextmanager
 def _busy_threads(own_sessions: bool) -> Iterator[None]:
     """Three for each core. The kernel divides the cores among sessions first, and all the nodes are only one."""
@@ -243,6 +229,20 @@ def _busy_threads(own_sessions: bool) -> Iterator[None]:
         for loop in loops:
             loop.kill()
             loop.wait()
+
+
+KINDS: dict[str, Callable[[Bench], str]] = {
+    "restart": Bench.restart,
+    "busy-restart": lambda bench: bench.restart(lambda: _busy_threads(own_sessions=True)),
+    "busy-session-restart": lambda bench: bench.restart(lambda: _busy_threads(own_sessions=False)),
+    "lost-leader": Bench.lose_leader,
+    "slow-worker": Bench.slow_worker,
+    "many-jobs": Bench.many_jobs,
+    "throttled-store": Bench.throttled_store,
+    "slow-link": Bench.slow_link,
+    "forgotten-connections": Bench.forget_connections,
+    "hung-store": Bench.hung_store,
+}
 
 
 @contextmanager
