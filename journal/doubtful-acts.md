@@ -29,6 +29,6 @@ One way out serves all: accepting the whole shard drops its earlier remainders, 
 
 ## What it misses
 
-The gate reads no shelved acts, so it misses a doubtful one that 0.7.0 had already shelved. The audit reads them, and the acceptance that it asks for then stops the gate.
-A withdrawn repeat with fewer rows only gives a warning. One with another reason is not taken for a twin, since it looks like a second request.
+The upgrade [adds further doubts](mending-at-the-upgrade.md).
+A withdrawn repeat with fewer rows fails the audit too. One with another reason is not taken for a twin, since it looks like a second request.
 A bundle cannot show an acceptance in a vacated folder, since it lacks the other job's release. That job still owes the rows.

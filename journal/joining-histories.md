@@ -16,7 +16,7 @@ Five false passes came from this. The aim is that a restored ledger passes no ar
 
 First each side ends those of its open erasures that the other has withdrawn or closed. Then a side *leads* in a shard if it has an erasure that the other lacks and that names
 an obligation of the shard. It also leads if the remainders differ, and it has withdrawn what the other has closed. If neither leads, the heirs unite. If one leads, the other
-gives up its heirs and the files of its last proofs. If both lead, all remainders go, and `restore` exits with 2.
+gives up its heirs and the files of its last proofs. If both lead, `restore` exits with 2, and all remainders go unless one side can still withdraw its erasures.
 
 ## Where the first design was wrong
 
@@ -34,8 +34,7 @@ written, since old entries must replay as they did and the log prints them. A le
 
 ## What is left
 
-- In a ledger that 0.7.0 has already mixed, nothing but the bundle shows which remainder is stale. Restoring it again removes that, unless the job has had an erasure since. Dropping at the upgrade each remainder
-  that no standing act explains would be wrong, since a withdrawal can leave a sound one.
+- In a ledger that 0.7.0 has already mixed, nothing but the bundle shows which remainder is stale, so [the upgrade doubts the shard](mending-at-the-upgrade.md).
 - A restore keeps the job's hash key, because released digests cannot be made again and all shards of a job share one key. After a theft, the manual now says to go on under new job names.
 - A shelved act no longer names its obligations, so in a fork it counts for every shard that has a remainder.
 

@@ -1,7 +1,13 @@
-# A fork of two open erasures outlives their withdrawal (open)
+# A fork outlived the withdrawal of both its erasures
 
-**Found by** the tester of the fixes to restores (a model).
+**Found by** the tester of restores and upgrades (a model).
 
-**How it showed.** A ledger and its bundle each had an unbegun erasure. After both were withdrawn, the untouched archive stayed MISMATCH, and the audit advised deleting owed rows. The new rule for forks causes it, since no withdrawal removes its marks.
+**How it showed.** A ledger and its bundle each had an open erasure. After both were withdrawn, the untouched archive failed, and the audit advised deleting rows.
 
-**Fix.** None has been tried, and there is no test yet.
+**Cause.** The join outdated every record of a forked shard for good.
+
+**Fix.** Only two sides with closed acts give the shard up. A side whose erasures are all open follows the other, and two such sides keep their remainders. Their erasures count as overtaken, so that the other side's digests do not close them.
+
+**Cost.** None.
+
+**Test.** `PartialRestoresTest.aForkOfOpenErasuresEndsWithTheirWithdrawals` and the two after it

@@ -1,7 +1,13 @@
-# After the upgrade, an open erasure hides the loss of accepted rows (open)
+# Rows that 0.7.0 accepted beside an open erasure were not owed
 
-**Found by** the tester of the fixes to restores (a model).
+**Found by** the tester of restores and upgrades (a model).
 
-**How it showed.** Rows that 0.7.0 had accepted again beside an open erasure were lost, and the audit passed.
+**How it showed.** 0.7.0 accepted a loss, opened an erasure, and accepted the restored rows. After the upgrade they were lost again, and the audit passed.
 
-**Fix.** None has been tried, and there is no test yet.
+**Cause.** The erasure had made a remainder of the first acceptance. The second acceptance replaced only that remainder's parent, and nothing marked the remainder itself.
+
+**Fix.** The upgrade drops it, as an acceptance does today. If 0.7.0 has closed the erasure since, the records no longer tell, and the audit refuses. See [mending at the upgrade](../mending-at-the-upgrade.md).
+
+**Cost.** Such a shard with a closed erasure has to be accepted once more.
+
+**Test.** `FormerStoriesTest.rowsThatWereAcceptedBesideAnOpenErasureAreOwed`

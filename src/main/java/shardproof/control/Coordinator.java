@@ -279,7 +279,11 @@ final class Coordinator implements Service {
             throw new BadInputException(job + " cannot be bundled: " + refusal);
         }
         return new Reply.Content(Json.bytes(JobExport.of(
-                state, map, Statements.deployment(ledger), environment.stamp("").at())));
+                state,
+                ledger.custodies().getLast(),
+                map,
+                Statements.deployment(ledger),
+                environment.stamp("").at())));
     }
 
     private Reply.Context context(String job) {

@@ -83,14 +83,16 @@ record Imports(Intake intake) {
                 export.releases(),
                 request.temporary(),
                 intake.environment().stamp(caller.name()),
-                owed);
+                owed,
+                request.temporary() ? null : export.forgotten());
         return new Appender(intake.environment(), intake.log())
                 .append(Entry.of(command).answering(name));
     }
 
     /** A lasting job gets blanks in place of the watched sources. */
     private Custody owedBy(JobExport export, boolean temporary) {
-        Custody owed = temporary ? export.owed() : export.owed().watching(List.of());
+        Custody owed =
+                temporary ? export.owedAsRestored() : export.owedAsRestored().watching(List.of());
         return owed.remembering(shelvedIds(owed));
     }
 
@@ -130,7 +132,7 @@ record Imports(Intake intake) {
         if (!forked.isEmpty()) {
             throw new BadInputException("the job is restored, but the bundle and this ledger each have an erasure or a"
                     + " withdrawal that the other lacks, so the shards " + ShardSet.format(forked)
-                    + " have no digest of what both leave. Withdraw an open erasure that should not stand, or else carry out every erasure that `history` lists, see with"
+                    + " have no digest of what both leave. Run each open erasure again, or withdraw it. If an audit still fails, carry out every erasure that should stand, see with"
                     + " `audit --bundle` that no other tenant differs, and then run `" + ActAdvice.accept(forked)
                     + "`");
         }

@@ -95,7 +95,9 @@ public final class Bundle implements AutoCloseable {
                 var folder = new EvidenceFolder(zip.getPath("/"));
                 copyEvidence(export, new EvidenceExport(new ServiceEvidence(api), folder));
                 new BundledKeys(folder, export).save(api);
-                new SealedExport(folder).write(export, passphrase);
+                var sealed = new SealedExport(folder);
+                sealed.write(export, passphrase);
+                SealedExport.heapAdvice(Files.size(sealed.file())).ifPresent(warnings);
                 new CustodyEvidence(export).warnOfLosses(folder, warnings);
             }
             // The cluster may be switched off on the strength of this file.
@@ -227,6 +229,9 @@ public final class Bundle implements AutoCloseable {
                 // After a restore, these show whether an edited map moves a released row.
                 placings.add(release.placing());
             }
+        }
+        for (Release release : export.shelvedReleases()) {
+            target.saveShelved(release);
         }
         Set<String> earlierMaps = new HashSet<>();
         for (Placing placing : placings) {

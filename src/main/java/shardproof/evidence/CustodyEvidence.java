@@ -55,6 +55,11 @@ final class CustodyEvidence {
                 copyWithPages(source.manifest(), target);
             }
         }
+        for (Obligation owed : export.forgotten().obligations()) {
+            if (owed.covers()) {
+                copyWithPages(requireNonNull(owed.cover()).manifest(), target);
+            }
+        }
         var _ = ActVolume.read(custody.actVolumes(), target::copyIfKept);
     }
 

@@ -34,6 +34,7 @@ import shardproof.manifest.Node;
 import shardproof.manifest.Page;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
+import shardproof.rules.Release;
 
 /** Copies all that an auditor needs from the service to a folder. */
 public final class EvidenceExport {
@@ -195,6 +196,15 @@ public final class EvidenceExport {
         } else {
             target.saveEarlier(shard, earlierRelease, documents);
         }
+    }
+
+    /** Saves a signed release that no shard lists any more. */
+    void saveShelved(Release release) throws IOException {
+        Release.Origin origin = Objects.requireNonNull(release.origin());
+        var documents = new Reply.Signed(origin.certificate(), origin.receipt(), origin.publicKey());
+        copyWhatIsLeft(release.basis());
+        signers.add(Objects.requireNonNull(origin.publicKey()));
+        target.saveShelved(service.certificate(documents).shard(), documents);
     }
 
     private byte[] copyNode(String sha256) throws IOException {

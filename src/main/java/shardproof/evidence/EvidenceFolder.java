@@ -249,6 +249,13 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
         save("shard-" + shard + ".release-" + release, documents);
     }
 
+    void saveShelved(int shard, Reply.Signed documents) throws IOException {
+        save(
+                nameOf(shard) + ".shelved-"
+                        + Sha256.hex(requireNonNull(documents.receipt())).substring(0, KEPT_NAME_DIGITS),
+                documents);
+    }
+
     private void save(String name, Reply.Signed documents) throws IOException {
         Path receipt = folder.resolve(name + RECEIPT_SUFFIX);
         if (documents.certificate() != null

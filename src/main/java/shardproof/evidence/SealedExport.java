@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.certificate.BadEvidenceException;
@@ -22,6 +23,8 @@ import shardproof.rules.Release;
 
 /** The encrypted {@link JobExport} in a bundle, which must be about exactly the receipts that lie beside it. */
 public record SealedExport(EvidenceFolder folder) {
+    private static final int HEAP_FACTOR = 10;
+    private static final int SMALL_HEAP_MIB = 512;
     private static final String NAME = "audit-state.sealed";
     private static final String OTHER_RECEIPTS =
             "its sealed digests belong to other releases than the receipts beside them";
@@ -71,6 +74,15 @@ public record SealedExport(EvidenceFolder folder) {
         return folder.folder().resolve(NAME);
     }
 
+    /** What to say of a sealed file of this size, which a restore holds several times over; empty if a small heap will do. */
+    static Optional<String> heapAdvice(long sealedBytes) {
+        long heapMiB = Math.ceilDiv(HEAP_FACTOR * sealedBytes, 1 << 20);
+        return heapMiB <= SMALL_HEAP_MIB
+                ? Optional.empty()
+                : Optional.of("The bundle is large. To restore or audit it, set -Xmx" + heapMiB
+                        + "m or more in SHARDPROOF_JAVA_OPTS, also on every control node that is to take it.");
+    }
+
     void write(JobExport export, String passphrase) throws IOException {
         EvidenceFolder.write(file(), Sealed.seal(Json.bytes(export), label(export), passphrase));
     }
@@ -88,7 +100,9 @@ public record SealedExport(EvidenceFolder folder) {
     }
 
     private static String label(JobExport export) {
-        return label(export.releases().values().stream().flatMap(List::stream).map(Release::receipt));
+        return label(Stream.concat(
+                        export.releases().values().stream().flatMap(List::stream), export.shelvedReleases().stream())
+                .map(Release::receipt));
     }
 
     private static String label(Stream<String> receiptStatements) {

@@ -72,6 +72,7 @@ public sealed interface Command
      * @param releases by shard, oldest first
      * @param temporary the job serves one audit: it releases nothing, protects nothing, and can always be removed
      * @param custody joins the job's own, even if the restore is refused for a conflict; null to owe just the releases
+     * @param forgotten joins what forgotten jobs have left, likewise; null before format 10
      */
     @JsonTypeName("Restore")
     record Restore(
@@ -79,14 +80,24 @@ public sealed interface Command
             Map<Integer, List<Release>> releases,
             boolean temporary,
             Stamp stamp,
-            @Nullable Custody custody)
+            @Nullable Custody custody,
+            @Nullable Custody forgotten)
             implements Command {
+        public Restore(
+                JobContext context,
+                Map<Integer, List<Release>> releases,
+                boolean temporary,
+                Stamp stamp,
+                @Nullable Custody custody) {
+            this(context, releases, temporary, stamp, custody, null);
+        }
+
         public Restore(JobContext context, Map<Integer, List<Release>> releases, boolean temporary, Stamp stamp) {
             this(context, releases, temporary, stamp, null);
         }
 
         Restore withReleases(Map<Integer, List<Release>> others) {
-            return new Restore(context, others, temporary, stamp, custody);
+            return new Restore(context, others, temporary, stamp, custody, forgotten);
         }
     }
 

@@ -23,6 +23,7 @@ import shardproof.rules.custody.Act;
 import shardproof.rules.custody.AdviceRule;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Erasure;
+import shardproof.rules.custody.ForgottenRule;
 import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Proofs;
@@ -160,6 +161,11 @@ final class CustodyLedger {
             }
             left = left.remembering(Sets.filter(lasting.actIds(), id -> own.erasure(id) == null));
         }
+    }
+
+    void restoreForgotten(Custody bundled) {
+        left = ForgottenRule.join(
+                left, bundled, jobs.lasting().map(JobLedger::owed).toList());
     }
 
     /** A run that is under way when its credential is {@code revoked} has read its request to release already. */

@@ -132,6 +132,9 @@ final class LedgerState {
                         .filter(Objects::nonNull)
                         .forEach(job -> job.endRuns(command.note()));
             case Command.Restore command -> {
+                if (custody != null && command.forgotten() != null) {
+                    custody.restoreForgotten(command.forgotten());
+                }
                 return restores.restore(command, version);
             }
             case Command.Recover command -> restores.recover(command, version);

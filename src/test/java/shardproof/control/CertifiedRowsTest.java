@@ -36,6 +36,7 @@ import shardproof.ledger.Command;
 import shardproof.ledger.Ledger;
 import shardproof.log.local.LocalLog;
 import shardproof.rules.custody.Act;
+import shardproof.rules.custody.Custody;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What an audit of all shards says once a certificate has been followed by an edit, another export or a bundle. */
@@ -847,6 +848,10 @@ class CertifiedRowsTest extends OnSite {
         var old = new Ledger();
         old.restore(new ByteArrayInputStream(Json.bytes(snapshot)));
         return Json.bytes(JobExport.of(
-                old.state("notes"), JobFile.load(site.path("job.yaml")).map(), old.deployment(), STAMP.at()));
+                old.state("notes"),
+                Custody.NONE,
+                JobFile.load(site.path("job.yaml")).map(),
+                old.deployment(),
+                STAMP.at()));
     }
 }

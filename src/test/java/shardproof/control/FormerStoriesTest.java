@@ -8,6 +8,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.JobStatus;
 import shardproof.api.ShardStatus;
 import shardproof.common.Code;
+import shardproof.common.KnownBug;
 import shardproof.common.Refusal;
 import shardproof.control.export.JobExport;
 import shardproof.reconcile.Verdict;
@@ -104,6 +106,17 @@ class FormerStoriesTest {
         passes();
         site.delete("archive/5-late");
         assertThat(audit().verdict()).isEqualTo(Verdict.MISMATCH);
+    }
+
+    @Test
+    @KnownBug("a bundle of 0.7.0 does not show that a restore had mixed up two verdicts of its ledger")
+    void evenIfOnlyTheBundleIsLeft() throws IOException {
+        open(null);
+        site.put("archive", 1, 2, 3, 5);
+        List.of(1, 3, 6).forEach(site::putLate);
+        site.restore(exportOf("mixed-verdicts"));
+
+        assertThat(audit().verdict()).isNotEqualTo(Verdict.VERIFIED);
     }
 
     @ParameterizedTest

@@ -64,13 +64,26 @@ class PartialRestoresTest extends OnRestores {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aSharedErasureWaitsForItsOtherJobOrItsRepeat(boolean bundleLost) throws Exception {
+    void aForkWhoseRowsAreAllGoneIsAcceptedAfterAWithdrawal(boolean closed) throws Exception {
+        ActRecord bundled = fork(closed).getFirst();
+        Files.deleteIfExists(site.path(archive(0)));
+        site.delete(archive(3));
+
+        recorded(withdraw(bundled));
+        recorded(ask(null, true, false, 0));
+
+        passes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"restore", "repeat", "withdraw"})
+    void aSharedErasureWaitsForItsOtherJobOrItsRepeat(String wayOut) throws Exception {
         String twin = Site.JOB.replace("name: notes", "name: twin");
         site.verifyAs(twin);
         site.certificate(0);
         site.verifyAs(Site.JOB);
         site.deletable(0);
-        erase(tenants(3));
+        ActRecord shared = erase(tenants(3));
         Path own = bundle();
         byte[] other = site.call(new Request.Export("twin")).bytes();
         loseTheState();
@@ -80,8 +93,11 @@ class PartialRestoresTest extends OnRestores {
         assertThat(findings()).contains("0 VERIFIED");
         assertThat(ledger().hasOpenErasures()).isTrue();
 
-        if (bundleLost) {
+        if (wayOut.equals("repeat")) {
             erase(tenants(3));
+        } else if (wayOut.equals("withdraw")) {
+            recorded(withdraw(shared));
+            recorded(ask(null, true, false, 0));
         } else {
             site.call(new Request.Import(other));
             site.write("job.yaml", twin);

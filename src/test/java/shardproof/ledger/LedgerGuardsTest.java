@@ -75,7 +75,7 @@ class LedgerGuardsTest {
                         "Found[deployment]",
                         "Submit[context, run, moves]",
                         "Import[context, releases]",
-                        "Restore[context, releases, temporary, stamp, custody]",
+                        "Restore[context, releases, temporary, stamp, custody, forgotten]",
                         "Remove[job, withdrawal]",
                         "PinPlaces[job, revision, places]",
                         "Owe[job, shards, fence, stamp, waiver, moved, voids, cautions, keeps]",

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.certificate.BadEvidenceException;
 import shardproof.certificate.Certificate;
@@ -29,6 +30,7 @@ import shardproof.ledger.upgrade.Permit;
 import shardproof.rules.Release;
 import shardproof.rules.Terms;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.ForgottenRule;
 import shardproof.rules.custody.Obligation;
 import shardproof.task.JobContext;
 import tools.jackson.core.JacksonException;
@@ -74,23 +76,19 @@ public record JobExport(
     }
 
     /** Gives this deployment's own releases their envelopes, so that whoever imports them need sign nothing. */
-    public static JobExport of(JobState state, byte @Nullable [] map, Deployment deployment, String at) {
+    public static JobExport of(
+            JobState state, Custody forgotten, byte @Nullable [] map, Deployment deployment, String at) {
         SigningKey key = SigningKey.decode(deployment.signingKey());
         Map<Integer, List<Release>> releases = new TreeMap<>();
         for (int shard : state.lastReleases().keySet()) {
-            releases.put(
-                    shard,
-                    state.shard(shard).releases().stream()
-                            .map(release -> release.origin() != null
-                                    ? release
-                                    : release.withOrigin(new Release.Origin(
-                                            key.publicKeyPem(),
-                                            key.sign(release.certificate()),
-                                            key.sign(release.receipt()))))
-                            .toList());
+            releases.put(shard, signed(state.shard(shard).releases().stream(), key));
         }
-        Custody owed = state.custody().watching(new VanishedSources(state).forBundle());
-        var custody = SignedCustody.of(owed, state.context(), deployment.id(), at, key);
+        // A shelved release that 0.7.0 has restored does not say that it came from elsewhere.
+        List<Release> shelved =
+                signed(state.custody().shelvedReleases().stream().filter(release -> isOf(deployment, release)), key);
+        Custody owed = withShelved(state.custody(), shelved).watching(new VanishedSources(state).forBundle());
+        var custody =
+                SignedCustody.of(owed, ForgottenRule.forBundle(forgotten), state.context(), deployment.id(), at, key);
         return new JobExport(VERSION, state.context(), map, releases, custody, Map.of(), Map.of());
     }
 
@@ -121,6 +119,31 @@ public record JobExport(
         return custody != null
                 ? version < FIRST_MENDED ? custody.mended() : custody.content()
                 : OldExports.custody(context, releases, certified, unaccounted.keySet());
+    }
+
+    /** The same for a ledger, which signs each release that has no origin. */
+    public Custody owedAsRestored() {
+        Custody owed = owed();
+        return withShelved(
+                owed,
+                owed.shelvedReleases().stream()
+                        .filter(release -> release.origin() == null)
+                        .map(release -> release.withOrigin(Release.Origin.UNSIGNED))
+                        .toList());
+    }
+
+    /** What the deployment's forgotten jobs still owe or cover. */
+    public Custody forgotten() {
+        return custody == null ? Custody.NONE : custody.left();
+    }
+
+    /** The retired and conflicting releases whose documents lie beside the others'. */
+    public List<Release> shelvedReleases() {
+        return version < FIRST_MENDED
+                ? List.of()
+                : owed().shelvedReleases().stream()
+                        .filter(release -> release.origin() != null && release.isSigned())
+                        .toList();
     }
 
     /** The shards that have had a release, a check or a certificate. */
@@ -248,6 +271,27 @@ public record JobExport(
         require(
                 terms == null || Certificates.states(certificate, terms),
                 "its terms are not those that its certificate states");
+    }
+
+    private static List<Release> signed(Stream<Release> releases, SigningKey key) {
+        return releases.map(release -> release.origin() != null
+                        ? release
+                        : release.withOrigin(new Release.Origin(
+                                key.publicKeyPem(), key.sign(release.certificate()), key.sign(release.receipt()))))
+                .toList();
+    }
+
+    private static boolean isOf(Deployment deployment, Release release) {
+        try {
+            return Certificate.parse(release.certificate()).deployment().equals(deployment.id());
+        } catch (BadEvidenceException e) {
+            return false;
+        }
+    }
+
+    /** Each of these takes the place of the one with its certificate. */
+    private static Custody withShelved(Custody custody, List<Release> shelved) {
+        return shelved.isEmpty() ? custody : Custody.NONE.shelving(shelved).union(custody);
     }
 
     private JobExport with(byte @Nullable [] otherMap, Map<Integer, List<Release>> others) {

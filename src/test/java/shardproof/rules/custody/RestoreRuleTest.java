@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import shardproof.common.KnownBug;
 import shardproof.job.Job;
 import shardproof.reconcile.Digest;
 
@@ -36,20 +35,6 @@ class RestoreRuleTest {
         assertThat(RestoreRule.join(Custody.of(List.of(RELEASE), List.of(stale, current)), bundled)
                         .custody())
                 .isEqualTo(bundled);
-    }
-
-    @Test
-    @KnownBug("after a further erasure, nothing tells which remainder a restore by 0.7.0 has left behind")
-    void soItDoesAfterAFurtherErasure() {
-        Heir bundled = Heir.remainder("bundled", RELEASE, new Digest(2, 1, 1), RELEASE.home(), Remainder.NONE);
-        Heir later = Heir.remainder("later", RELEASE, new Digest(1, 1, 1), RELEASE.home(), Remainder.NONE);
-        Heir stale = Heir.remainder("stale", RELEASE, new Digest(4, 1, 1), RELEASE.home(), Remainder.NONE);
-        Custody kept = Custody.of(List.of(RELEASE), List.of(stale, later)).remembering(Set.of("a further erasure"));
-
-        assertThat(RestoreRule.join(kept, Custody.of(List.of(RELEASE), List.of(bundled)))
-                        .custody()
-                        .heirs())
-                .containsExactly(later);
     }
 
     private static Heir heir(String id, long rows, String of) {
