@@ -69,7 +69,7 @@ public record Erasing(
 
     /** Records the erasure under this id. The request's job must be kept. */
     public CompletableFuture<Reply.Acted> erase(Caller caller, Request.Erase request, String id) {
-        Precedence.Ticket ticket = precedence.ticket();
+        Precedence.Ticket ticket = precedence.ticket(caller.left());
         return attempt(caller, request, id, ticket, 1).whenComplete((_, _) -> ticket.end());
     }
 

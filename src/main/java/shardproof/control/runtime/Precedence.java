@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Lets a command finish whose work the ledger has dropped because an obligation arrived, in any job. While it tries again,
@@ -45,24 +46,41 @@ public final class Precedence {
         return repeatsByJob.getOrDefault(job, Futures.done());
     }
 
+    /** For a run, which nobody has to wait for. */
     public Ticket ticket() {
-        return new Ticket();
+        return ticket(() -> false);
+    }
+
+    /** For a command that can record nothing once it is {@code abandoned}. */
+    public Ticket ticket(BooleanSupplier abandoned) {
+        return new Ticket(abandoned);
     }
 
     /** One command's right to precedence, which begins with its first loss. */
     public final class Ticket {
         private final CompletableFuture<Void> ended = new CompletableFuture<>();
+        private final BooleanSupplier abandoned;
         private int losses;
 
-        private Ticket() {}
+        private Ticket(BooleanSupplier abandoned) {
+            this.abandoned = abandoned;
+        }
 
         /** Notes that the command has been overtaken, and returns whether its next attempt has precedence. */
         public boolean overtaken() {
             if (losses++ == 0) {
                 ahead.add(this);
-                var _ = alarms.after(LONGEST_TICKS).thenRun(this::end);
+                watch(alarms.ticks() + LONGEST_TICKS);
             }
             return losses <= MAX_LOSSES && !ended.isDone();
+        }
+
+        private void watch(long lastTick) {
+            if (ended.isDone() || alarms.ticks() >= lastTick || abandoned.getAsBoolean()) {
+                end();
+            } else {
+                var _ = alarms.after(1).thenRun(() -> watch(lastTick));
+            }
         }
 
         public void end() {

@@ -3,6 +3,7 @@ package shardproof.control.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +36,19 @@ class PrecedenceTest {
         assertThat(waiting).isCompleted();
         assertThat(ticket.overtaken()).isFalse();
         assertThat(precedence.giveWay()).isCompleted();
+    }
+
+    @Test
+    void soDoesOneWhoseCallerHasLeft() {
+        var left = new AtomicBoolean();
+        assertThat(precedence.ticket(left::get).overtaken()).isTrue();
+        CompletableFuture<Void> waiting = precedence.giveWay();
+        alarms.tick();
+        assertThat(waiting).isNotDone();
+
+        left.set(true);
+        alarms.tick();
+        assertThat(waiting).isCompleted();
     }
 
     @Test
