@@ -22,7 +22,8 @@ EXPRESSIONS = {
     "hours": ["date_trunc('HOUR', ts)"],
     "instants": ["date_trunc('DAY', ts)", "date_trunc('week', ts)", "date_trunc('MM', day)"],
     "zoneless": ["year(day)", "date_format(day, 'yyyy-MM')", "CAST(clock AS DATE)", "substring(text, 2, 2)", "id"],
-    "opaque": ["id % 2", "date_format(ts, 'yyyyMMdd')", "year(ts) * 100 + month(ts)", "quarter(ts)"],
+    "opaque": ["id % 2", "date_format(ts, 'yyyyMMdd')", "year(ts)*100+month(ts)", "quarter(ts)"],
+    "unused": ["dayofweek(ts)", "dayofyear(ts)", "weekday(ts)", "id div 2", "date_format(ts, 'yyyy-MM-dd HH')"],
 }
 
 

@@ -51,10 +51,10 @@ record Generation(List<String> column, Kind kind, Function<Object, Object> funct
 
     /** Spark derives no filter from an expression with one of these in it. */
     private static final Pattern OPAQUE = Pattern.compile(
-            "(?i)%|\\|\\||\\s[-+*/]\\s|\\bcase\\s|\\bas\\s+(string|int|integer|bigint|long|smallint|tinyint)\\b"
-                    + "|\\b(abs|ceil|coalesce|concat|concat_ws|crc32|floor|from_unixtime|from_utc_timestamp|hash|if|lower|lpad|md5|mod|pmod"
+            "(?i)%|\\|\\||\\s(-|/|div)\\s|\\+|(?<!/)\\*(?!/)|\\bcase\\s|\\bas\\s+(string|int|integer|bigint|long|smallint|tinyint)\\b"
+                    + "|\\b(abs|ceil|coalesce|concat|concat_ws|crc32|dayofweek|dayofyear|weekday|floor|from_unixtime|from_utc_timestamp|hash|if|lower|lpad|md5|mod|pmod"
                     + "|quarter|sha1|sha2|timestamp_micros|timestamp_millis|timestamp_seconds|upper|weekofyear|xxhash64)\\s*\\("
-                    + "|\\bdate_format\\s*\\([^,]*,\\s*['\"](?!yyyy-MM)");
+                    + "|\\bdate_format\\s*\\([^,]*,\\s*['\"](?!yyyy-MM(-dd(-HH)?)?['\"])");
 
     private static final List<Form> FORMS = List.of(
             new Form("(?:\\( )*" + COLUMN + "(?: \\))*", Kind.COPY, _ -> value -> value),

@@ -1,5 +1,6 @@
 package shardproof.input.delta;
 
+import shardproof.input.table.TableFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.input.delta.DeltaFolder.COLUMNS;
@@ -265,7 +266,16 @@ class DeltaReadingsTest {
         Result.run("verify", file, "--state", root.resolve("state")).expect(exitCode);
     }
 
-    private static SideSettings leavingOut(String column) {
+    @Test
+void anUncomparedStructWithAVariantIsNotRead() throws Exception {
+job = Inputs.withArchive(Inputs.job(delta.folder, "id int"), leavingOut("body"));
+commit("{'type': 'struct', 'fields': [{'name': 'a', 'type': 'long'}, {'name': 'v', 'type': 'variant'}]}", withStatistics(delta.write("SELECT 1 AS id, {a: 2} AS body"), "{'maxValues': {'body': {'a': 2}}}"));
+
+assertThat(TableFile.of(Inputs.splits(DeltaFolder.input(job)).getFirst()).uncompared()).isNull();
+assertReadsBack(null);
+}
+
+private static SideSettings leavingOut(String column) {
         return new SideSettings(null, Map.of(), List.of(column), List.of());
     }
 

@@ -44,7 +44,7 @@ class GeneratedPartitionsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"zoneless", "opaque"})
+    @ValueSource(strings = {"zoneless", "opaque", "unused"})
     void anyOtherNeedsNone(String table) throws Exception {
         assertThat(missed).contains(table + " 0 0");
         assertThat(rows(table, null)).hasSize(4);
