@@ -6,11 +6,14 @@
 
 **Cause.** A release gave only names, although it knew each file's checksum. We had argued that nothing can tell, since the change follows shardproof's last request. But the deletion is a request too.
 
-**Fix.** `release --out` also saves `shard-N.files.jsonl`. The manual's recipe for S3 sends each ETag as a condition, and a new one for disks renames, hashes and then removes each file.
+**Fix.** `release --out` also saves `released.files.jsonl`. The manual's recipe for S3 sends each ETag as a condition, and a new one for disks hashes each file just before it removes it.
 
-**Trials.** With a wrong ETag, SeaweedFS 4.18 answered `PreconditionFailed` to both DeleteObject and DeleteObjects. MinIO of January 2025 deleted the object both times. Amazon documents the condition, and was not tried. A local file's version cannot serve as the guard, because the rename changes it.
+**Trials.** With a wrong ETag, SeaweedFS 4.18 answered `PreconditionFailed` to both DeleteObject and DeleteObjects. MinIO of January 2025 deleted the object both times. Amazon documents the condition, and was not tried. 
 
-**What remains.** The plain list is still printed, for existing scripts. A writer that keeps a local file open can write to it after it was hashed.
+**Wrong turns.** A tester (a model) broke the first version twice. It had a list for each shard, and the manual ran them all, so an old list deleted an export that had been brought back for a repair. Now each command replaces the one list.
+It also renamed a local file before hashing it, which left no gap at all. But an interruption then left a changed file in the source, and no further release would pass.
+
+**What remains.** The plain list is still printed, for existing scripts. A local file can still change between the last look at it and `rm`.
 
 **Cost.** The local recipe reads each file again, and starts three processes for it. The client holds a shard's manifest entries, and not only their names.
 

@@ -15,6 +15,7 @@ import shardproof.cli.output.GateReport;
 import shardproof.cli.output.JsonOutput;
 import shardproof.common.BadInputException;
 import shardproof.evidence.EvidenceFolder;
+import shardproof.evidence.GuardList;
 import shardproof.input.database.ScriptOptions;
 import shardproof.job.Job;
 
@@ -56,6 +57,7 @@ final class ReleaseCommand extends GateCommand {
     public Integer call() throws IOException {
         // First, so that no way of failing leaves an earlier list behind.
         if (folder != null) {
+            GuardList.remove(folder);
             new EvidenceFolder(folder).removeSourceFiles(scope.required(Job.MAX_SHARDS));
         }
         if (json && nulEnded) {

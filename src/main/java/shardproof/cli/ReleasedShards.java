@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import shardproof.cli.client.Connection;
 import shardproof.cli.output.GateReport;
 import shardproof.cli.output.Text;
 import shardproof.evidence.EvidenceFolder;
+import shardproof.evidence.GuardList;
 import shardproof.evidence.ServiceEvidence;
 import shardproof.manifest.FileEntry;
 import shardproof.store.Stores;
@@ -35,6 +37,16 @@ record ReleasedShards(
 
     /** Returns the highest of the listener's exit codes, and at least {@link ExitCode#FAILED} if a shard is not released. */
     int release(Request.Check request, Listener listener) throws IOException {
+        try (GuardList guards = folder == null ? null : new GuardList(folder)) {
+            int exitCode = release(request, listener, guards);
+            if (guards != null) {
+                guards.publish();
+            }
+            return exitCode;
+        }
+    }
+
+    private int release(Request.Check request, Listener listener, @Nullable GuardList guards) throws IOException {
         var evidence = new ServiceEvidence(service);
         int exitCode = ExitCode.OK;
         for (Reply.Outcome outcome :
@@ -55,7 +67,7 @@ record ReleasedShards(
             if (folder != null) {
                 folder.save(shard, outcome.signed());
                 folder.saveSourceFiles(shard, files);
-                folder.saveGuards(shard, entries);
+                Objects.requireNonNull(guards).add(entries);
                 if (table != null && table.script() != null) {
                     folder.saveScript(shard, evidence.readChecked(table.script().sha256()));
                 }

@@ -15,6 +15,7 @@ import shardproof.cli.client.RunWatcher;
 import shardproof.cli.output.GivenUpNotes;
 import shardproof.common.BadInputException;
 import shardproof.evidence.EvidenceFolder;
+import shardproof.evidence.GuardList;
 import shardproof.job.Job;
 import shardproof.job.JobFile;
 import shardproof.reconcile.Verdict;
@@ -56,6 +57,7 @@ final class VerifyCommand extends JobCommand {
         EvidenceFolder evidence = folder == null ? null : EvidenceFolder.create(folder);
         if (evidence != null) {
             evidence.removeSourceFiles(shards);
+            GuardList.remove(evidence.folder());
         }
         try (Connection service = where.openOrCreate(file.job())) {
             RunWatcher.Ended ended = RunWatcher.verify(service, file, shards, err());

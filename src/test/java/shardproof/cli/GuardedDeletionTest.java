@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import shardproof.store.S3Server;
 
-/** The manual's recipes keep a source file that was overwritten after its release. */
+/** The manual's recipes keep a source file that was overwritten after its release. A list has no earlier release's files. */
 @Tag("slow")
 @Tag("tools")
 class GuardedDeletionTest {
@@ -20,8 +20,13 @@ class GuardedDeletionTest {
             "shardproof generate --out \"it's data\" --rows 100 --workspaces 4 --shards 2 --damage none > /dev/null; cd \"it's data\"\n";
 
     private static final String RELEASE = """
-            shardproof verify job.yaml --shards 0-1 --release --out ../evidence --state ../state > /dev/null
-            changed=$(jq -rs 'last.path' ../evidence/shard-1.files.jsonl)
+            list=../evidence/released.files.jsonl
+            release() { shardproof verify job.yaml --shards "$1" --release --out ../evidence --state ../state > /dev/null; }
+            release 0
+            cp "$list" ../first
+            release 1
+            changed=$(jq -rs 'last.path' "$list")
+            grep shard=000 "$list" || true
             """;
 
     @TempDir
@@ -31,8 +36,9 @@ class GuardedDeletionTest {
     void onADisk() throws Exception {
         assertOnlyTheChangedFileStays(recipe("deleting.md") + GENERATE + RELEASE + """
                 echo later > "$changed"
-                delete_files ../evidence/shard-0.files.jsonl
-                delete_files ../evidence/shard-1.files.jsonl || echo stopped
+                delete_files ../absent && echo passed
+                delete_files ../first
+                delete_files "$list" || echo stopped
                 cat "$changed"
                 find source -name '*.parquet*' | wc -l
                 """, Map.of());
@@ -57,8 +63,9 @@ class GuardedDeletionTest {
                     sed -i "s#path: source/#rows: counts.csv\\n  path: $TOP#" job.yaml
                     """ + RELEASE + """
                     echo later | aws s3 cp - "$changed"
-                    delete_objects ../evidence/shard-0.files.jsonl
-                    delete_objects ../evidence/shard-1.files.jsonl || echo stopped
+                    delete_objects ../absent && echo passed
+                    delete_objects ../first
+                    delete_objects "$list" || echo stopped
                     aws s3 cp "$changed" -
                     aws s3 ls --recursive "$TOP" | grep -c parquet
                     """, environment);

@@ -191,7 +191,7 @@ class ReleaseCommandTest {
                             "shard-0.certificate.json",
                             "shard-0.receipt.json",
                             "shard-0.files0",
-                            "shard-0.files.jsonl");
+                            "released.files.jsonl");
         }
         assertThat(Files.readString(wave.resolve("shard-0.files0")).split("\0"))
                 .containsExactlyInAnyOrderElementsOf(names(0));

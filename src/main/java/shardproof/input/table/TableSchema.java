@@ -79,7 +79,8 @@ public abstract class TableSchema<F> {
             List<F> parts = own.type().isNested() ? children(field) : List.of();
             List<TableField> children =
                     beside(listed.map(Column::children).orElse(List.of()), SideSettings.NONE, parts);
-            if ((listed.isPresent() || children.size() == parts.size()) && !(own.type().isNested() && children.isEmpty())) {
+            if ((listed.isPresent() || children.size() == parts.size())
+                    && !(own.type().isNested() && children.isEmpty())) {
                 others.add(own.with(own.absent(), children).declaring(TableField.Declared.NOTHING));
             }
         }

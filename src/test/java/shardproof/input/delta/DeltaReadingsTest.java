@@ -1,6 +1,5 @@
 package shardproof.input.delta;
 
-import shardproof.input.table.TableFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.input.delta.DeltaFolder.COLUMNS;
@@ -27,6 +26,7 @@ import shardproof.cli.Result;
 import shardproof.common.Code;
 import shardproof.common.KnownBug;
 import shardproof.input.Inputs;
+import shardproof.input.table.TableFile;
 import shardproof.job.Job;
 import shardproof.job.QueryEngine;
 import shardproof.job.SideSettings;
@@ -267,15 +267,19 @@ class DeltaReadingsTest {
     }
 
     @Test
-void anUncomparedStructWithAVariantIsNotRead() throws Exception {
-job = Inputs.withArchive(Inputs.job(delta.folder, "id int"), leavingOut("body"));
-commit("{'type': 'struct', 'fields': [{'name': 'a', 'type': 'long'}, {'name': 'v', 'type': 'variant'}]}", withStatistics(delta.write("SELECT 1 AS id, {a: 2} AS body"), "{'maxValues': {'body': {'a': 2}}}"));
+    void anUncomparedStructWithAVariantIsNotRead() throws Exception {
+        job = Inputs.withArchive(Inputs.job(delta.folder, "id int"), leavingOut("body"));
+        commit(
+                "{'type': 'struct', 'fields': [{'name': 'a', 'type': 'long'}, {'name': 'v', 'type': 'variant'}]}",
+                withStatistics(delta.write("SELECT 1 AS id, {a: 2} AS body"), "{'maxValues': {'body': {'a': 2}}}"));
 
-assertThat(TableFile.of(Inputs.splits(DeltaFolder.input(job)).getFirst()).uncompared()).isNull();
-assertReadsBack(null);
-}
+        assertThat(TableFile.of(Inputs.splits(DeltaFolder.input(job)).getFirst())
+                        .uncompared())
+                .isNull();
+        assertReadsBack(null);
+    }
 
-private static SideSettings leavingOut(String column) {
+    private static SideSettings leavingOut(String column) {
         return new SideSettings(null, Map.of(), List.of(column), List.of());
     }
 

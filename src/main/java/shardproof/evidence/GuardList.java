@@ -1,0 +1,71 @@
+package shardproof.evidence;
+
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Json;
+import shardproof.common.LostOutputException;
+import shardproof.common.PrivateFiles;
+import shardproof.manifest.FileEntry;
+import shardproof.store.Stores;
+import shardproof.store.s3.S3Version;
+
+/**
+ * The files that one command has released, each with what tells a deletion whether it is still the verified one. A folder has only
+ * the latest command's list, since an earlier release's files may have become a last copy.
+ */
+public final class GuardList implements Closeable {
+    private static final String NAME = "released.files.jsonl";
+
+    private final Path draft;
+
+    private record Guard(
+            String path, @Nullable String sha256, @Nullable String etag) {}
+
+    public GuardList(EvidenceFolder evidence) {
+        draft = evidence.folder().resolve("." + UUID.randomUUID() + ".draft");
+    }
+
+    /** To be called before a release is asked for, so that no way of failing leaves an earlier list behind. */
+    public static void remove(Path folder) throws IOException {
+        if (Files.isDirectory(folder)) {
+            Files.deleteIfExists(folder.resolve(NAME));
+        }
+    }
+
+    public void add(List<FileEntry> files) throws IOException {
+        try (OutputStream out = new BufferedOutputStream(
+                Files.newOutputStream(draft, StandardOpenOption.CREATE, StandardOpenOption.APPEND))) {
+            for (FileEntry entry : files) {
+                String etag = Stores.isRemote(entry.path())
+                        ? S3Version.eTagOf(entry.file().version())
+                        : null;
+                out.write(Json.bytes(new Guard(entry.path(), entry.sha256(), etag)));
+                out.write('\n');
+            }
+        } catch (IOException e) {
+            throw LostOutputException.of(draft.resolveSibling(NAME), e);
+        }
+    }
+
+    /** Leaves no list if no shard was released. */
+    public void publish() throws IOException {
+        if (Files.exists(draft)) {
+            PrivateFiles.sync(draft);
+            Files.move(draft, draft.resolveSibling(NAME), StandardCopyOption.ATOMIC_MOVE);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        Files.deleteIfExists(draft);
+    }
+}
