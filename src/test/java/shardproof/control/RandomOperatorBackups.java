@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Request;
 import shardproof.certificate.BadEvidenceException;
@@ -21,7 +22,7 @@ import shardproof.evidence.Bundle;
 
 /** Rolls the ledger of a {@link RandomOperatorSite} back, and restores bundles. With the latest of each job, all is owed as before. */
 final class RandomOperatorBackups implements AutoCloseable {
-    static final String FORK = "a shard with two histories passes no audit until it is accepted";
+    static final String FORK = "a shard with two histories passes only what both of them leave";
     static final String RESTORE = "bundles of one history restore in any order";
 
     private final RandomOperatorSite site;
@@ -98,15 +99,26 @@ final class RandomOperatorBackups implements AutoCloseable {
                 return;
             }
             require(restore(saved.getLast(), job.name(), fork) != null, FORK, "restore exits with 0");
+            List<RandomOperatorChoice> both = Stream.concat(
+                            site.oracle.selected(job.name()).stream(), Stream.of(choice))
+                    .toList();
             RandomOperatorArchive erased = site.archive(job).without(choice::selects);
             for (var archive :
                     List.of(fork.archive(job), fork.archive(job).without(choice::selects), site.archive(job), erased)) {
                 fork.put(archive);
-                require(!passes(fork.auditUnchecked(job), shard), FORK, "%s", archive);
+                boolean fitsBoth =
+                        site.oracle.debts(job.name()).get(shard).objection(archive.shard(shard), both) == null;
+                require(!passes(fork.auditUnchecked(job), shard) || fitsBoth, FORK, "%s", archive);
             }
             var accepted =
                     fork.ask(new Request.Erase(job.job(), "forked", null, true, List.of(shard), false, Map.of()));
-            require(passes(fork.auditUnchecked(job), shard), RandomOperatorSite.SOUND_AUDIT, "after %s", accepted);
+            // A restore leaves a shard without a release unaccounted for.
+            require(
+                    passes(fork.auditUnchecked(job), shard)
+                            || !site.oracle.debts(job.name()).get(shard).released,
+                    RandomOperatorSite.SOUND_AUDIT,
+                    "after %s",
+                    accepted);
             site.log.accept("forked");
         }
     }

@@ -125,6 +125,8 @@ class RandomOperatorMovesTest {
             after an acceptance an export with a late row readmits erased rows | START 1 26, REWRITE 0 87, ERASE 0 2, MEND 2 91, PUT_BACK 0 54, TOP_UP 0 31
             erased rows return to a shard that was accepted as empty under an added column | ERASE 4 92, DEFAULT 2 57, REWRITE 6 54, ACCEPT 6 48, DEFAULT 10 19, ERASE 4 18, REWRITE 3 68
             an open erasure hides an accepted late row | TOP_UP 0 89, ERASE 0 85, PUT_BACK 0 73, ACCEPT 0 70, WITHDRAW 2 44
+            an acceptance owes the late row of another tenant in a whole export | START 3 41, TOP_UP 8 20, TOP_UP 10 75, ERASE 3 95, MEND 8 59
+            files that give no rows pass as an emptied shard | START 0 93, ERASE 2 65, ERASE 0 69, DEFAULT 4 93, REWRITE 1 27, ACCEPT 4 16, MEND 0 55, REWRITE 2 48, DEFAULT 1 43
             an accepted late row is unowed if only its verdict has a tally | START 2 71, ACCEPT 0 82, TOP_UP 8 55, LOOK 2 86, ACCEPT 0 40
             erased rows return to a checked shard after a checked top-up | START 0 24, ERASE 0 8, TOP_UP 0 108, ERASE 0 46
             an acceptance splits a verified top-up | TOP_UP 2 91, TOP_UP 0 11, ACCEPT 10 91

@@ -18,7 +18,7 @@ import shardproof.rules.custody.SurplusRule;
 import shardproof.task.SelectedSums;
 
 /**
- * Gives each verified top-up of an audited shard its tally. Without one, an acceptance of some tenants could not tell their late
+ * Gives each later verdict of an audited shard its tally. Without one, an acceptance of some tenants could not tell their late
  * rows from those of the others.
  */
 final class TopUpTallies {
@@ -27,8 +27,7 @@ final class TopUpTallies {
     static List<Provable> uncounted(JobState job) {
         Custody custody = job.custody();
         return job.shards().stream()
-                .filter(shard -> shard.verdict() == Verdict.VERIFIED
-                        && requireNonNull(shard.standing()).source().topUp() != null)
+                .filter(shard -> !custody.tallies().isEmpty() && shard.verdict() == Verdict.VERIFIED)
                 .<Provable>map(shard -> job.heir(requireNonNull(shard.decision()), Set.of()))
                 .filter(verdict -> custody.tallyOf(verdict) == null && !new SurplusRule(custody).isOutdated(verdict))
                 .filter(verdict -> custody.lineage(custody.open(verdict.shard())).stream()

@@ -160,7 +160,9 @@ public final class ArchiveProofs {
                     .map(record -> new Prover.Proof(record, Prover.Way.DIGEST, List.of(), Meanings.TODAY))
                     .orElse(null);
         }
-        return wholes.proofOf(records.getFirst().id());
+        // Under other settings than their own, files may give no rows at all.
+        Prover.Proof whole = wholes.proofOf(records.getFirst().id());
+        return whole != null && whole.storedRows() == known.count(shard) ? whole : null;
     }
 
     private CompletableFuture<Found> found(
@@ -206,8 +208,7 @@ public final class ArchiveProofs {
                             misread,
                             whole != null
                                     && whole.pick() != null
-                                    && !whole.pick().erased().isEmpty()
-                                    && Long.valueOf(whole.storedRows()).equals(rows),
+                                    && !whole.pick().erased().isEmpty(),
                             returned || (whole == null && isAsBeforeAnAct(open, comparison))));
                 })
                 .thenApply(this::withRepairAdvice)

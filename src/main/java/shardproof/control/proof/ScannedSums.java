@@ -37,6 +37,10 @@ final class ScannedSums {
                 && ProofRule.gives(record, terms, hashKey, sums.rowsOf(record.shard()));
     }
 
+    long count(int shard) {
+        return sums.rowsOf(shard).count();
+    }
+
     Map<ProofTask.Pick, ProofSums> sums() {
         return Map.of(pick, sums);
     }
