@@ -26,7 +26,7 @@ final class RestoreCommand extends Subcommand {
     @Option(
             names = "--key-stolen",
             description =
-                    "Declare for good that others know the job's hash key. The job then verifies no further rows.")
+                    "Declare for good that others know the job's hash key. The job then verifies no further shard.")
     private boolean keyStolen;
 
     @Override

@@ -40,21 +40,33 @@ class StolenKeyTest extends OnSite {
 
         site.write("job.yaml", Site.JOB.replace("name: notes", "name: later"));
         onJob("verify", "--shards=1-2", "--release").expect(0);
+        onJob("withdraw", "--shards=0", "--reason=the old job has it").expect(0);
+        onJob("audit").expect(0);
 
         site.write("job.yaml", Site.JOB);
+        onJob("withdraw", "--shards=1-2", "--reason=the new job has them").expect(0);
+        onJob("audit").expect(0);
         site.delete(Site.archive(3));
         onJob("audit", "--shard=0").expect(1);
     }
 
     @Test
-    void aTopUpNeedsANewKeyToo() throws IOException {
+    void aTopUpCanHaveNoOtherKeySoItsReleaseNeedsAWaiver() throws IOException {
         onJob("verify", "--shards=0-2", "--release").expect(0);
         site.delete("source/shard=0");
         restore(bundle("own.zip"), "--key-stolen");
         site.write("source/shard=0/late", List.of(Row.of(0, 9)));
         site.write("archive/workspace=0/late", List.of(Row.of(0, 9)));
 
-        assertThat(refusals()).containsExactly(STOLEN);
+        Result refused = onJob("verify", "--shard=0", "--release");
+        assertThat(refused.exitCode()).isNotZero();
+        assertThat(refused.err()).contains(STOLEN);
+        onJob("audit").expect(0);
+
+        onJob("verify", "--shard=0", "--release", "--waive=the thief cannot write rows")
+                .expect(0);
+        site.delete("source/shard=0");
+        onJob("audit").expect(0);
     }
 
     @ParameterizedTest

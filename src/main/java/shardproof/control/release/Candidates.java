@@ -23,6 +23,7 @@ import shardproof.ledger.JobState;
 import shardproof.manifest.Page;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
+import shardproof.rules.StolenKeyRule;
 import shardproof.task.Result;
 
 /** The claimed shards that were VERIFIED when a check began, and what its steps have found against each. */
@@ -46,6 +47,10 @@ final class Candidates {
                 .map(Request.Claim::shard)
                 .filter(shard -> isShard(shard) && before.shard(shard).verdict() == Verdict.VERIFIED)
                 .forEach(shard -> bases.put(shard, standing(shard)));
+        if (request.waive() == null) {
+            shards().forEach(shard ->
+                    object(shard, StolenKeyRule.ofGate(before.context().keyStolen(), before.shard(shard))));
+        }
     }
 
     boolean isShard(int shard) {

@@ -31,6 +31,7 @@ import shardproof.rules.Decision;
 import shardproof.rules.Judge;
 import shardproof.rules.RemainingSource;
 import shardproof.rules.ShardState;
+import shardproof.rules.StolenKeyRule;
 import shardproof.rules.TopUp;
 import shardproof.rules.custody.AuditRule;
 import shardproof.rules.custody.Obligation;
@@ -216,18 +217,15 @@ final class CompareStage {
     private List<Refusal> objections(int shard, ScanStage.Archive archived, ReleasedShard.@Nullable StandIn standIn) {
         return Streams.concat(
                         // The first gives its code to the verdict, and only this one would have had verify refuse.
-                        Stream.ofNullable(standIn == null ? stolenKey() : standIn.objection()),
+                        Stream.ofNullable(
+                                standIn == null
+                                        ? StolenKeyRule.ofVerdict(
+                                                listing.state().context().keyStolen(),
+                                                listing.state().shard(shard))
+                                        : standIn.objection()),
                         Stream.ofNullable(listing.refusals().get(FileRole.ARCHIVE)),
                         archived.readBack(shard).stream())
                 .toList();
-    }
-
-    private @Nullable Refusal stolenKey() {
-        return listing.state().context().keyStolen()
-                ? new Refusal(
-                        Code.KEY_STOLEN,
-                        "the job's hash key was stolen, so it only audits what it has released. Verify this shard with a copy of the job file that has another name")
-                : null;
     }
 
     private CompletableFuture<Optional<RemainingSource>> remaining(
