@@ -1,5 +1,6 @@
 package shardproof.input.database;
 
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
@@ -23,6 +25,9 @@ import shardproof.job.SourceDatabase;
  */
 public final class Database implements AutoCloseable {
     private static final Duration COUNT_TIMEOUT = Duration.ofDays(1);
+
+    /** A row is copied several times on its way to its hash. */
+    private static final int HEAP_PER_ROW = 10;
 
     private final DatabaseUrl url;
     private final ReadLimits limits;
@@ -184,15 +189,49 @@ public final class Database implements AutoCloseable {
     /** After an exception, the rows already handed over count for nothing. */
     SliceSum read(RowSelection selection, KeySlice slice, List<Dialect.ComputedField> computed, Dialect.RecordSink sink)
             throws IOException, FileFault {
-        var checksum = new SliceChecksum();
-        locked(selection, limits.statementTimeout(), sql -> {
-            dialect.fetch(sql, selection.table(), dialect.where(selection, slice), computed, row -> {
-                checksum.add(row);
-                sink.accept(row);
-            });
-            return slice;
-        });
-        return checksum.finish(slice);
+        try {
+            return locked(selection, limits.statementTimeout(), sql -> {
+                        var checksum = new SliceChecksum();
+                        dialect.fetch(sql, selection.table(), dialect.where(selection, slice), computed, row -> {
+                            checksum.add(row);
+                            sink.accept(row);
+                        });
+                        return checksum;
+                    })
+                    .finish(slice);
+        } catch (OutOfMemoryError e) {
+            refuseHugeRow(selection, slice);
+            throw e;
+        }
+    }
+
+    /** The driver fails before it hands such a row over, so only the server can name it. */
+    private void refuseHugeRow(RowSelection selection, KeySlice slice) throws InputException {
+        DatabaseTable table = selection.table();
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        String bytes = dialect.rowBytes(table);
+        List<List<String>> huge = locked(
+                selection,
+                limits.statementTimeout(),
+                sql -> sql.rows("SELECT "
+                        + Sql.list(table.keyColumns(), column -> "concat(" + dialect.reference(column) + ")") + ", "
+                        + bytes
+                        + " FROM " + dialect.from(table)
+                        + sql.where(
+                                dialect.where(selection, slice) + " AND " + bytes + " > " + heapBytes / HEAP_PER_ROW)
+                        + " LIMIT 1"));
+        if (!huge.isEmpty()) {
+            List<String> row = huge.getFirst();
+            String key = Streams.zip(
+                            table.primaryKey().stream(),
+                            row.stream(),
+                            (name, value) -> name + "=" + FileFault.quote(value))
+                    .collect(Collectors.joining(", "));
+            throw new InputException(
+                    Code.FILE_OVER_LIMIT,
+                    "the row with %s has %s MiB, which a heap of %s MiB cannot spare; give the worker %s times the row's size"
+                            .formatted(key, Long.parseLong(row.getLast()) >> 20, heapBytes >> 20, HEAP_PER_ROW));
+        }
     }
 
     void find(DatabaseTable table, String condition, List<Dialect.ComputedField> computed, Dialect.RecordSink sink)

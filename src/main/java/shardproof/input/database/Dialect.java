@@ -129,8 +129,11 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
         return found.isEmpty() ? List.of() : found.getFirst();
     }
 
-    /** A literal. */
-    abstract String text(String value);
+    /** A value of this type, from its text. */
+    abstract String text(DatabaseType type, String value);
+
+    /** About how many bytes the server sends for a row. */
+    abstract String rowBytes(DatabaseTable table);
 
     /** A column as it is stored. */
     abstract String reference(DatabaseColumn column);

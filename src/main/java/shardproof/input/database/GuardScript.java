@@ -35,11 +35,7 @@ public final class GuardScript {
         dialect = Dialect.of(table.engine());
         hazards = PostgresSql.STRANGERS + "UNION ALL " + SideEffects.query(options);
         tree = PostgresSql.tree(table.schema(), table.name());
-        // The same bytes as a RowRecord has, so the second record's count of fields is left out.
-        String hidden = table.columnsWithHiddenText().isEmpty()
-                ? ""
-                : " || pg_catalog.substr(pg_catalog.record_send(ROW(" + PostgresValues.hiddenTexts(table) + ")), 5)";
-        rowHash = "pg_catalog.sha256(pg_catalog.record_send(t.*)" + hidden + ") AS hash";
+        rowHash = "pg_catalog.sha256(" + SentRow.of(table) + ") AS hash";
     }
 
     public static String write(TableContent content, ScriptOptions options) throws InputException {

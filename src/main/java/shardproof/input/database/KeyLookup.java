@@ -51,7 +51,7 @@ public final class KeyLookup {
                 terms.add(dialect.compare(stored, "=", value));
             } else if (TEXTS.contains(stored.type().name())
                     && (column.type() == ColumnType.STRING || column.type() == ColumnType.UUID)) {
-                terms.add(dialect.ordered(stored) + " = " + dialect.text(value));
+                terms.add(dialect.ordered(stored) + " = " + dialect.text(stored.type(), value));
             }
         }
         var batch = new SliceBatch(binding, columns, choice, sink);

@@ -19,6 +19,7 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mariadb.jdbc.Driver;
@@ -190,7 +191,7 @@ final class MysqlDialect extends Dialect {
 
     @Override
     String isServer(String name) {
-        return "~0 + (CAST(" + SERVER_NAME + " AS BINARY) <> " + text(name) + ") > 0";
+        return "~0 + (CAST(" + SERVER_NAME + " AS BINARY) <> " + text(DatabaseType.of(WireFormat.TEXT), name) + ") > 0";
     }
 
     /** InnoDB's id of a table needs the right PROCESS. The {@link GuardSum} makes up for it. */
@@ -348,7 +349,14 @@ final class MysqlDialect extends Dialect {
     }
 
     @Override
-    String text(String value) {
+    String rowBytes(DatabaseTable table) {
+        return table.columns().stream()
+                .map(column -> "IFNULL(LENGTH(" + reference(column) + "), 0)")
+                .collect(Collectors.joining(" + "));
+    }
+
+    @Override
+    String text(DatabaseType type, String value) {
         return "_utf8mb4 X'" + HexFormat.of().formatHex(value.getBytes(UTF_8)) + "'";
     }
 

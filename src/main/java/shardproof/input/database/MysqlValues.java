@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.row.InvalidValueException;
 
@@ -19,6 +20,9 @@ final class MysqlValues {
 
     /** No UTF-8 has this byte. */
     private static final byte MARK = (byte) 0xff;
+
+    /** How JSON prints a date, a time with or without a date, and any other value that is not JSON's own. */
+    private static final List<String> PRINTED_AS_STRINGS = List.of("____-__-__", "%:__:__.______", "base64:type%");
 
     private static final Pattern LABEL = Pattern.compile("'(?:[^']|'')*+'");
     private static final String EMPTY_LABEL = "''";
@@ -61,15 +65,24 @@ final class MysqlValues {
     /** The condition under which a value's text stands for another value. Null if none of the column's can. */
     private static @Nullable String isAmbiguous(DatabaseColumn column, String value) {
         return switch (column.type().name()) {
-            // A text that is too long to send cannot be parsed.
-            // A long number is parsed inexactly, although its text is exact. The search for strings tells that apart,
-            // but is slow.
-            case "json" ->
-                "LENGTH(CAST(%1$s AS BINARY)) > 0 AND %1$s <> %2$s AND NOT (JSON_SEARCH(%1$s, 'all', '%%') <=> JSON_SEARCH(%2$s, 'all', '%%'))"
-                        .formatted(value, "CAST(CAST(" + value + " AS CHAR) AS JSON)");
+            case "json" -> hasTypedString(value);
             case "enum", "set" -> hasAmbiguousLabel(column, value);
             default -> null;
         };
+    }
+
+    /**
+     * Most documents equal their parsed text. One with a long number does not, although its text is exact, so then the
+     * strings decide. A search is quadratic in its matches, so it seeks only those that could be something else.
+     */
+    private static String hasTypedString(String value) {
+        String parsed = "CAST(CAST(" + value + " AS CHAR) AS JSON)";
+        String sameStrings = PRINTED_AS_STRINGS.stream()
+                .map(pattern -> "JSON_SEARCH(%s, 'all', '%s') <=> JSON_SEARCH(%s, 'all', '%2$s')"
+                        .formatted(value, pattern, parsed))
+                .collect(Collectors.joining(" AND "));
+        // A text that is too long to send cannot be parsed.
+        return "LENGTH(CAST(%1$s AS BINARY)) > 0 AND %1$s <> %2$s AND NOT (%3$s)".formatted(value, parsed, sameStrings);
     }
 
     /** An invalid ENUM and an empty SET have the number 0, and are printed like an empty label. A label may also be declared twice. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static shardproof.input.database.PostgresSql.identifier;
 import static shardproof.input.database.PostgresSql.literal;
 
+import com.google.common.base.CharMatcher;
 import java.net.URLEncoder;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -241,9 +242,18 @@ final class PostgresDialect extends Dialect {
         return PostgresSql.name(table.schema(), table.name()) + " AS t";
     }
 
+    /** A plain literal takes its type from the column that it is compared with, unless that is a composite. */
     @Override
-    String text(String value) {
-        return literal(value);
+    String text(DatabaseType type, String value) {
+        String cast = "::" + PostgresSql.name(type.qualifier(), type.name());
+        return CharMatcher.ascii().matchesAllOf(value)
+                ? literal(value) + (type.format() == WireFormat.COMPOSITE ? cast : "")
+                : PostgresSql.converted(value) + cast;
+    }
+
+    @Override
+    String rowBytes(DatabaseTable table) {
+        return "pg_catalog.octet_length(pg_catalog.record_send(t.*))";
     }
 
     @Override
@@ -268,7 +278,7 @@ final class PostgresDialect extends Dialect {
     @Override
     String compareKey(List<DatabaseColumn> key, String operator, List<String> bound) {
         List<String> values = IntStream.range(0, key.size())
-                .mapToObj(index -> typed(key.get(index).type(), bound.get(index)))
+                .mapToObj(index -> text(key.get(index).type(), bound.get(index)))
                 .toList();
         String whole = "(" + Sql.list(key, this::ordered) + ") " + operator + " (" + String.join(", ", values) + ")";
         if (key.size() == 1 || operator.equals(">")) {
@@ -277,13 +287,6 @@ final class PostgresDialect extends Dialect {
         // This follows from the comparison of rows, from which the planner neither estimates a range nor prunes
         // partitions.
         return ordered(key.getFirst()) + (operator.equals("<") ? " <= " : " >= ") + values.getFirst() + " AND " + whole;
-    }
-
-    /** Any other literal takes its type from the column that it is compared with. */
-    private static String typed(DatabaseType type, String text) {
-        return type.format() == WireFormat.COMPOSITE
-                ? literal(text) + "::" + PostgresSql.name(type.qualifier(), type.name())
-                : literal(text);
     }
 
     @Override

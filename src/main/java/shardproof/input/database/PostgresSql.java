@@ -1,7 +1,9 @@
 package shardproof.input.database;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -41,6 +43,12 @@ final class PostgresSql {
     static String literal(String text) {
         String escaped = escape(text, "\\U%08X");
         return (escaped.equals(text) ? "'" : "E'") + escaped + "'";
+    }
+
+    /** A text that SQL_ASCII takes too, which knows no Unicode escapes. The outer calls shed the collation "C" of the inner one. */
+    static String converted(String text) {
+        return "pg_catalog.textin(pg_catalog.textout(pg_catalog.convert_from(pg_catalog.decode('"
+                + HexFormat.of().formatHex(text.getBytes(UTF_8)) + "', 'hex'), 'UTF8')))";
     }
 
     static String name(String schema, String name) {

@@ -123,7 +123,7 @@ final class PostgresValues {
         return "ARRAY(SELECT " + selected + " FROM (SELECT pg_catalog.unnest(" + array + ") AS v) AS e)";
     }
 
-    private static String field(String composite, DatabaseColumn part) {
+    static String field(String composite, DatabaseColumn part) {
         return "(" + composite + ")." + PostgresSql.identifier(part.name());
     }
 

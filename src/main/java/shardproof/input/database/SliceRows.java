@@ -93,7 +93,8 @@ public final class SliceRows implements RowSource {
             if (code == Code.STORE_UNAVAILABLE || code == Code.CREDENTIALS) {
                 throw new UncheckedIOException(e);
             }
-            throw new FileFault(code, e.refusal().reason());
+            var fault = new FileFault(code, e.refusal().reason());
+            throw code == Code.FILE_OVER_LIMIT ? fault.ofThisMachine() : fault;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -153,6 +154,22 @@ class MysqlTest extends DatabaseContract {
         Digest emptied = certify(job, "SELECT 7 AS id, '' AS doc");
         assertThat(assertRefused(Code.VALUE_INVALID, () -> compare("docs", job, emptied)))
                 .contains("id='7'", "max_allowed_packet");
+    }
+
+    /** A search of all these strings would take many minutes. */
+    @Test
+    void jsonWithALongNumberAndManyStringsIsReadInTime() throws Exception {
+        assumeTrue(product == Product.MYSQL);
+        admin.execute(
+                "CREATE TABLE docs (id int PRIMARY KEY, doc json); INSERT INTO docs VALUES"
+                        + " (1, JSON_ARRAY(1.00000000000000000001, CAST(CONCAT('[', REPEAT('\"a\",', 500000), '0]') AS JSON)))");
+        database.close();
+        database = open(
+                url("reader", "127.0.0.1", "?sslmode=require"),
+                DatabaseServer.PASSWORD,
+                new ReadLimits(LIMITS.lockTimeout(), Duration.ofMinutes(1)));
+
+        assertSlicesCoverEachRowOnce("docs", 1);
     }
 
     @Test
