@@ -152,6 +152,102 @@ class InterruptedActTest extends OnErasures {
         assertThat(Auditor.findings(ended)).containsExactly(finding);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "archive, false, true",
+        "archive, true, true",
+        "archive, true, false",
+        "archive/workspace=0, false, true"
+    })
+    void anArchiveThatIsNotMountedClosesNoErasure(String folder, boolean mountPoint, boolean released)
+            throws Exception {
+        site.verify();
+        if (released) {
+            site.deletable(0);
+        }
+        erase(tenants(1));
+        site.delete(archive(1));
+        site.move(folder, "unmounted");
+        if (mountPoint) {
+            Files.createDirectory(site.path(folder));
+        }
+        var _ = released ? audit() : site.verify();
+        Files.deleteIfExists(site.path(folder));
+        site.move("unmounted", folder);
+        site.write(archive(1), Row.all(1));
+
+        releaseAll();
+        passes(3);
+        site.delete(archive(1));
+        passes();
+    }
+
+    @Test
+    void norOneThatSelectsAllOfItsRows() throws Exception {
+        releaseAll();
+        ActRecord mistake = erase(idsBefore(100));
+        site.move("archive", "unmounted");
+        audit();
+        site.move("unmounted", "archive");
+
+        recorded(withdraw(mistake));
+        passes();
+
+        erase(idsBefore(100));
+        site.delete("archive");
+        Files.createDirectory(site.path("archive"));
+        passes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theRemainderThatAWithdrawalLeavesKeepsAnErasedTenantErased(boolean lostBefore) throws Exception {
+        site.writeBoth(6, Row.all(6));
+        releaseAll();
+        passes();
+        ActRecord mistake = erase(tenants(0));
+        erase(tenants(3));
+        if (lostBefore) {
+            site.delete(archive(6));
+        }
+        recorded(withdraw(mistake));
+        site.write(archive(3), Row.range(3, 1, 1));
+        if (lostBefore) {
+            assertThat(damaged()).isEmpty();
+            assertThat(ask(tenants(6), true, false).code()).isEqualTo(Code.TALLY_NEEDED);
+            recorded(ask(null, true, false, 0));
+        } else {
+            site.delete(archive(6));
+            assertThat(damaged()).containsExactly("6 3 0");
+            assertThat(gone(6).rows()).isEqualTo(3);
+        }
+
+        site.delete(archive(3));
+        passes();
+        site.write(archive(3), Row.all(3));
+        assertThat(damaged()).containsExactly("3 0 3");
+    }
+
+    @Test
+    void anErasureThatWasRecordedWithoutItsTallyGetsOneFromItsRepeat() throws Exception {
+        releaseAll();
+        passes();
+        site.move("state/work/evidence", "hidden");
+        ActRecord first = erase(tenants(3));
+        site.delete("state/work/evidence");
+        site.move("hidden", "state/work/evidence");
+        assertThat(ledger().state("notes").custody().lacksTallies()).isTrue();
+
+        assertThat(erase(tenants(3))).isEqualTo(first);
+
+        site.delete(archive(3));
+        site.delete(archive(0));
+        assertThat(gone(0).rows()).isEqualTo(3);
+        passes();
+        site.write(archive(3), Row.all(3));
+        assertThat(damaged()).containsExactly("3 0 3");
+    }
+
     private static Request.Withdraw withdrawal(List<String> ids) {
         return new Request.Withdraw(null, List.of(), ids, "a mistake", false);
     }

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import shardproof.control.listing.Housekeeping;
 import shardproof.control.proof.ErasedRows;
 import shardproof.control.proof.ScannedArchive;
+import shardproof.control.release.ArchiveFolder;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.ListingSnapshot;
@@ -42,7 +43,8 @@ public record ErasureUpkeep(ScannedArchive scanned, String caller) {
                 ? Futures.done()
                 : TaskFailures.succeeds(housekeeping
                         .plan(listing, List.of(FileRole.ARCHIVE))
-                        .thenCompose(planned -> ScannedArchive.of(session, listing))
+                        .thenCompose(planned -> ArchiveFolder.require(session, listing))
+                        .thenCompose(there -> ScannedArchive.of(session, listing))
                         .thenCompose(scanned -> scanned.watch(TopUpTallies.count(scanned, topUps)
                                 .thenCompose(counted ->
                                         topUps.isEmpty() ? completedFuture(scanned) : scanned.withAllErasures())
@@ -64,9 +66,13 @@ public record ErasureUpkeep(ScannedArchive scanned, String caller) {
                         .toList())
                 .thenCompose(found -> rows.pending().thenCompose(pending -> {
                     Map<String, Boolean> finished = new TreeMap<>();
-                    scanned.open().all().forEach(each -> finished.put(each.id(), isDone(each, found, pending)));
+                    scanned.open()
+                            .all()
+                            .forEach(each ->
+                                    finished.put(each.id(), isAllThere(each, found) && isDone(each, found, pending)));
                     return record(rows.made(), log)
-                            .thenCompose(recorded -> Futures.each(seenWhole(found), job -> note(job, found, finished)))
+                            .thenCompose(recorded -> new MissingTallies(scanned).count(found, pending))
+                            .thenCompose(counted -> Futures.each(seenWhole(found), job -> note(job, found, finished)))
                             .thenCompose(notes -> log.finish(notes, finished));
                 }));
     }
@@ -141,6 +147,16 @@ public record ErasureUpkeep(ScannedArchive scanned, String caller) {
                 || announcer == null
                 || announcer.custody().erasures().stream()
                         .noneMatch(each -> each.id().equals(erasure.id()) && !each.finished());
+    }
+
+    /** Selected rows that are missing together with others may only be unmounted. No digest would show that of rows which nobody owes. */
+    private boolean isAllThere(Erasure erasure, ErasedRows.Found found) {
+        ListingSnapshot listing = scanned.sides().listing();
+        return found.unproved().isEmpty()
+                && !listing.refusals().containsKey(FileRole.ARCHIVE)
+                && !(erasure.needsSelector()
+                        && erasure.job().equals(scanned.job().job().name())
+                        && listing.chunks().get(FileRole.ARCHIVE).isEmpty());
     }
 
     /** Where the selector is lost, only the digests can show that the rows are gone. */

@@ -59,10 +59,14 @@ public record TenantAudit(Map<String, Long> rowsLeft, Map<Integer, String> damag
             if (rows.archiveRows() != null
                     && (rows.differs() || !rows.unproved().isEmpty())) {
                 List<Obligation> failed = rows.unproved().isEmpty() ? rows.open() : rows.unproved();
-                // An earlier obligation's tally would call the rows of a later one surplus.
+                // An earlier obligation's tally would call the rows of a later one surplus,
+                // and one from before an erasure would call its rows lost.
                 damaged.put(
                         rows.shard(),
-                        tallies.among(custody.lineage(failed.getLast())).keySet());
+                        tallies.among(custody.lineage(failed.getLast()).stream()
+                                        .filter(record -> !scanned.open().precedesAny(record, pending.lost()))
+                                        .toList())
+                                .keySet());
             }
         }
         damaged.values().removeIf(Set::isEmpty);
