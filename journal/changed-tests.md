@@ -89,3 +89,19 @@ snapshot had under 2 KB, and the test passed only on padded entries that followe
 `LeaderLosesInputTest.aFollowerThatIsDownHoldsUpNoPin` failed once, after control nodes had begun to hold their first election at once. It waited for a leader, and then stopped a follower.
 The third node had not yet joined, so it had an empty disk and no mark, and rightly waited for the stopped one: nothing tells it from a node that has lost its disk. Two of three nodes were thus out, where the test means one.
 For one release it waited until every node was healthy. It is back as it was, since [the product now does that waiting](bugs/new-cluster-cannot-lose-a-node.md).
+
+## The tests that 0.7.0 had loosened
+
+Each was put back, or read by a model that had not changed it.
+
+| Test | Outcome |
+|---|---|
+| `LeaderLosesInputTest` | Put back, and [the product mended](bugs/new-cluster-cannot-lose-a-node.md). |
+| `ServerLimitsTest` | Its 7 s are back, and [the product mended](bugs/lost-slice-waits-for-two-leases.md). |
+| `TimerListingTest` | Back in the fast tier, and [the product mended](bugs/busy-jobs-share-no-listing.md). |
+| `MajorityTest` | Its assertions never changed. Classes still do not overlap, which they did only by accident and with one fork. A new case forces [the hitch](bugs/leader-resigns-at-a-hitch.md) instead. |
+| `busy-restart` | Put back beside the milder kind. It is a measurement, and [still misses 20 s](cost-of-faults.md). |
+| The simulation's exemption for a proof's sum over a misread file | Right. Such a sum must be dropped, so the old check demanded a false pass. The exemption needs a bad read of that very page since the task was assigned. |
+| The fault checker's excuse for a voided list | Right. A list that lets rows go must be voided once the other copy is no longer proved. The excuse needs such a list, a write to another archive in that span, and that cause in the history. |
+| `ErasureUnderChangeTest` | Right. The removed cases demanded that an erasure follows a guess by path, which passed an unrelated table's loss. The partial copy is still tested, and must now fail its audit. |
+| `SpeltOutFolderTest` | As strict. An erasure now stays open longer, and the test asserts exactly when it closes. |

@@ -88,7 +88,10 @@ Nothing was changed for the last row: its 2.5 s had come from shared cores. The 
 On crowded cores, `74c7fc02` took 5.7 to 6.4 CPU seconds a node. An ahead-of-time cache again gave the same, and the JVM's unscaled thresholds 6.3 to 7.1, so the flags stayed. The quick compiler alone gave 4.4 to 4.7.
 
 **`busy-restart` was changed before it gave a figure.** Each busy loop had a session of its own, and the kernel divides cores among sessions first. By that arithmetic nine nodes and the store shared a third of one core, and
-no run ended within our 85 to 150 s. The loops now run in the nodes' session, which is the milder reading of three busy threads a core. The harsher one has no figure.
+no run ended within our 85 to 150 s. The loops now run in the nodes' session, which is the milder reading of three busy threads a core. That is now `busy-session-restart`.
+
+**The harsher `busy-restart` is back, and misses the 20 s.** As first written it never came to the restart: its own set-up waited 120 s for 500 reads of the starved store. With the loops started after the set-up, on eight cores of a machine with a load of 60, the three JVMs
+took 88 to 108 s until they listened, and no status came within 120 s. So the time goes into starting the processes, before any election or timeout of ours. Only a cheaper start could cure that, and none was tried.
 
 ## The waits that stay
 

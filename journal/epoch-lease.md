@@ -15,7 +15,11 @@ Cut off from that store, two old nodes went on reporting VERIFIED. Three even pa
 | Every request needs a lease that only the store renews. | It would stop all old nodes. But a store's outage of six seconds would silence a whole, healthy cluster, and end every waiting `verify`. That is one ordinary fault, whereas the case that it closes takes three running nodes declared lost, and a cut. |
 | **An answer needs a lease that the store or all nodes renew. A deletion needs a new reading.** | Built. |
 
-The first three were weighed on paper, and not measured.
+The first two were weighed on paper. The third was later built, by dropping the renewal by all nodes, and taken back.
+It did silence a whole old cluster. But a healthy one without its store then answered no `status` either, and a client that waited for its run ended with an error, where the manual promises ten minutes' patience.
+
+No rule can give both. Old nodes that reach neither the store nor a recovered node receive just the messages that a healthy cluster receives during an outage of its store, and the recovery cannot tell them from dead ones. Whatever they do in one case, they do in the other.
+We kept the answers, since the other case takes an operator who declares every running node lost, and permits no deletion even then.
 
 ## The rule
 

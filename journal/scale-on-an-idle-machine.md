@@ -55,4 +55,14 @@ One run of `8b9a3645` with `--damaged 0 --lose --release`, on a VM of AMD family
 One request then released all 150 shards in 108 s, without the client's printing. No node passed 1.8 GB.
 
 **`status` did worse than above.** Its 99th percentile was 1.6 s outside the fail-over, from the first ten seconds and the last of the backlog. During the fail-over the readers fell up to 11 s behind, 47 reads went unanswered, and they caught up after 17 s.
-We did not find out how much of that is the new leader's cold code. In every other span the figure was 22 ms or less.
+In every other span the figure was 22 ms or less.
+
+**The lag is a backlog, and no silence.** A later run, on a machine with a load of 50 to 80, counted replies by when they came. The longest gap after the kill was 1.2 s. But the readers ask 500 times a second whatever happens, and each read counts from when it was due.
+
+| Seconds after the kill | Before | 0 to 2 | 2 to 4 | 4 to 18 | 18 to 34 | 36 to 50 |
+|---|---|---|---|---|---|---|
+| Replies a second | 690 | 109 | 229 | 360 to 490 | 420 to 680 | 920 to 1,080 |
+
+So the backlog grew by 7 s while the new leader, whose code for serving was cold, took up the job and its 900 workers. We did not separate those two loads.
+
+That run had no unanswered read, so the 47 are explained only by reading. There are 50 readers with one request each under way, and a client gives up after 6 s without a leader's word, which is about how long that fail-over took. That fits one lost read for nearly each reader.
