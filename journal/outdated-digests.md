@@ -21,6 +21,8 @@ The finishing job names the outdated ids, and not the current ones. Otherwise a 
 
 ## Acceptances
 
+[A later design](accepted-rows.md) has replaced the two rules at the end of this section.
+
 Marking was not enough for `erase --gone`. A release was proved by its first remainder, and that by a later top-up, so a whole export without the restored rows would still have been VERIFIED.
 An acceptance therefore stands in directly for all obligations that it proves, and their earlier remainders are dropped with the verdicts that rest on them.
 It does not reach through a verdict that holds only an open erasure's remainder, since a withdrawal must owe those rows again. 
