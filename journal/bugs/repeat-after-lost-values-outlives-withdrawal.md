@@ -6,7 +6,7 @@
 
 **Cause.** Without the values, a repeat cannot be shown to be the same erasure, so it is a second one. Nothing recorded that the two belong together.
 
-**Fix.** Each of the two names the other in `Erasure.twins`, and `WithdrawalRule` refuses to withdraw one without the rest. If a twin has closed, the withdrawal says so. An erasure of 0.7.0 has no check byte, so it counts as a twin if its record has the same columns and shares an obligation.
+**Fix.** Each of the two names the other in `Erasure.twins`, and `WithdrawalRule` refuses to withdraw one without the rest. If a twin has closed, the withdrawal says so. An erasure of 0.7.0 has no check byte, so it counts as a twin if its record has the same columns and shares an obligation. A first version linked it only to the first such erasure, which need not be its repeat.
 
 Withdrawing the twin unasked was rejected, because one check byte matches an unrelated selection once in 256 times. A mere warning was rejected, because scripts go by the exit code.
 

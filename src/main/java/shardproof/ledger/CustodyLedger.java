@@ -308,9 +308,9 @@ final class CustodyLedger {
                             : command.overtaken().contains(each.id()) ? each.overtaken() : each));
         }
         Erasure opened = command.opened();
-        if (opened != null && !opened.twins().isEmpty()) {
+        if (opened != null && !command.again().isEmpty()) {
             changeAll(custody -> custody.replacingErasures(
-                    each -> opened.twins().contains(each.id()) ? each.withTwins(Set.of(opened.id())) : each));
+                    each -> command.again().contains(each.id()) ? each.withTwins(Set.of(opened.id())) : each));
         }
         spreadErasures();
         return Outcome.APPLIED;

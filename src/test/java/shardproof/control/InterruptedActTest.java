@@ -3,6 +3,7 @@ package shardproof.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,7 @@ import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.certificate.ActRecord;
 import shardproof.common.Code;
+import shardproof.common.KnownBug;
 import shardproof.ledger.Command;
 import shardproof.ledger.ErasureCommand;
 
@@ -65,25 +67,18 @@ class InterruptedActTest extends OnErasures {
         assertThat(ledger().state("notes").custody().erasure(first).checkByte()).isNull();
         site.delete("state/work/scratch");
         recorded(withdraw(erase(tenants(4))));
+        ActRecord neighbour = erase(tenants(0));
         ActRecord repeat = erase(tenants(3));
 
         assertThat(withdraw(repeat).code()).isEqualTo(Code.ERASURE_OPEN);
-        recorded(site.call(withdrawal(List.of(repeat.id(), first))));
+        recorded(site.call(withdrawal(List.of(repeat.id(), first, neighbour.id()))));
         passes();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRepeatedWithdrawalGetsItsActAndMakesTheRemaindersOfOtherErasures(boolean keyed) throws Exception {
-        releaseAll();
-        ActRecord mistake = erase(setting(tenants(3), "body", null));
-        site.write(
-                archive(3),
-                Row.all(3).stream()
-                        .map(row -> row.id() == 1 ? row.withBody(null) : row)
-                        .toList());
-        erase(tenants(3));
-        site.write(archive(3), Row.all(3));
+        ActRecord mistake = overlappedMistake();
         Request.Withdraw plain = withdrawal(List.of(mistake.id()));
         Request<Reply.Acted> request = keyed ? new Request.Named<>("ticket", plain) : plain;
 
@@ -246,6 +241,48 @@ class InterruptedActTest extends OnErasures {
         passes();
         site.write(archive(3), Row.all(3));
         assertThat(damaged()).containsExactly("3 0 3");
+    }
+
+    @Test
+    void aWithdrawalNamesTheErasureThatItRepeatedIfThatHasClosed() throws Exception {
+        releaseAll();
+        String first = erase(tenants(3)).id();
+        site.delete("state/work/scratch");
+        ActRecord repeat = erase(tenants(3));
+        site.append(new ErasureCommand.CloseErasures(List.of(first), List.of()));
+
+        assertThat(withdraw(repeat).warnings()).singleElement().asString().contains(first);
+
+        recorded(ask(null, true, false, 0));
+        passes();
+        site.delete(archive(3));
+        assertThat(damaged()).containsExactly("3 3 0");
+    }
+
+    @Test
+    @KnownBug("a withdrawal that could not read the archive leaves an overlapping erasure without its remainder")
+    void anOverlappingErasureIsCarriedOutBeforeTheWithdrawalIsRepeated() throws Exception {
+        ActRecord mistake = overlappedMistake();
+        site.move("archive", "unmounted");
+        withdraw(mistake);
+        site.move("unmounted", "archive");
+        site.delete(archive(3));
+        withdraw(mistake);
+        passes();
+    }
+
+    /** A redaction that had begun when its rows' deletion was announced, and whose value has been put back. */
+    private ActRecord overlappedMistake() throws IOException {
+        releaseAll();
+        ActRecord mistake = erase(setting(tenants(3), "body", null));
+        site.write(
+                archive(3),
+                Row.all(3).stream()
+                        .map(row -> row.id() == 1 ? row.withBody(null) : row)
+                        .toList());
+        erase(tenants(3));
+        site.write(archive(3), Row.all(3));
+        return mistake;
     }
 
     private static Request.Withdraw withdrawal(List<String> ids) {

@@ -24,7 +24,8 @@ import shardproof.task.StoredSelector;
  * @param checkByte {@link Selection#checkByte}, until it has been announced again
  * @param needsSelector whether no digest shows when its rows are gone, since nobody owes some, or a later act could not apply it. If
  *     the selector is lost, it then stays open until it has been announced again.
- * @param twins the ids of the erasures that may have the same selection, since one of the two came when the other's selector was lost
+ * @param twins the ids of the erasures that may have the same selection, since one of the two came when the other's selector was lost.
+ *     One of 0.7.0 names none, since it cannot recognise its repeat, and so may be the twin of any later one.
  */
 public record Erasure(
         StoredSelector selector,

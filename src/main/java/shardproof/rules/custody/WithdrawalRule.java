@@ -1,6 +1,8 @@
 package shardproof.rules.custody;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.graph.Traverser;
 import java.util.List;
 import java.util.Optional;
@@ -27,11 +29,14 @@ public record WithdrawalRule(List<Custody> custodies) {
                         && ids.stream().flatMap(this::copiesOf).findAny().isEmpty());
     }
 
-    /** These erasures, and then their {@link Erasure#twins}, directly or not. */
+    /** These erasures, and then those that are linked to them as {@link Erasure#twins}, directly or not. */
     public List<String> withTwins(List<String> ids) {
-        return ImmutableList.copyOf(Traverser.<String>forGraph(id ->
-                        copiesOf(id).flatMap(copy -> copy.twins().stream()).toList())
-                .breadthFirst(ids));
+        SetMultimap<String, String> links = LinkedHashMultimap.create();
+        custodies.stream().flatMap(custody -> custody.erasures().stream()).forEach(open -> {
+            links.putAll(open.id(), open.twins());
+            open.twins().forEach(twin -> links.put(twin, open.id()));
+        });
+        return ImmutableList.copyOf(Traverser.<String>forGraph(links::get).breadthFirst(ids));
     }
 
     /** Null if one act may withdraw just these. */
