@@ -10,4 +10,4 @@
 
 **Cost.** A restored job may need one needless acceptance.
 
-**Test.** `FormerStoriesTest.aLossThatTheRecordsMayHideFailsUntilTheShardIsAccepted` and `soDoCheckedRowsForWhichAnotherVerdictStandsIn`
+**Test.** `FormerStoriesTest.aLossThatTheRecordsMayHideFailsUntilTheShardIsAccepted` and `checkedRowsForWhichAnotherVerdictStandsInAreInDoubt`

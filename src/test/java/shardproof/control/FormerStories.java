@@ -34,6 +34,16 @@ record FormerStories(Path saved, Path scratch) {
             site.delete("source");
             eraseAndDelete(site, 1);
         });
+        tell("accepted-after-top-ups", "released", site -> {
+            for (int tenant : new int[] {1, 3}) {
+                site.putLate(tenant);
+                site.gate(true, null);
+                site.delete("source");
+                site.audit();
+            }
+            site.erase(2);
+            lose(site, 5);
+        });
         tell("accepted", "released", site -> lose(site, 5));
         tell("mended", "accepted", site -> mend(site, 5));
         tell("mended-beside-erasure", "accepted", site -> {

@@ -95,7 +95,17 @@ class FormerStoriesTest {
     }
 
     @Test
-    void soDoCheckedRowsForWhichAnotherVerdictStandsIn() throws IOException {
+    void rowsThatWereWrittenOffBesideAnOpenErasurePassNoAudit() throws IOException {
+        open("accepted-after-top-ups");
+        passes();
+
+        site.put("archive", 5);
+
+        assertThat(audit().verdict()).isEqualTo(Verdict.MISMATCH);
+    }
+
+    @Test
+    void checkedRowsForWhichAnotherVerdictStandsInAreInDoubt() throws IOException {
         open("mixed-verdicts");
 
         assertThat(audit().code()).isEqualTo(Code.UNACCOUNTED);

@@ -171,7 +171,12 @@ final class UnmarkedRecords {
                 .takeWhile(heir -> !heir.id().equals(accepted.id()))
                 .filter(heir -> heir.shard() == accepted.shard() && heir.remainder() != null)
                 .filter(heir -> !spared.contains(heir.id()) && !heir.hasRowsOf(accepted)));
-        return custody.accepting(Sets.difference(earlier, above)).outdating(earlier);
+        Remainder resting = Remainder.of(accepted);
+        Digest unerased = accepted.digest().plus(requireNonNull(resting.takenBy(resting.erasures())));
+        Set<String> replaced = idsOf(accepted.of().stream()
+                .flatMap(id -> Stream.ofNullable(custody.provable(id)))
+                .filter(parent -> !unerased.equals(parent.digest()) && !parent.hasRowsOf(accepted)));
+        return custody.accepting(Sets.difference(earlier, above)).outdating(Sets.union(earlier, replaced));
     }
 
     private static List<Provable> ownLine(Custody custody, List<Obligation> first) {
