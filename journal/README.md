@@ -34,6 +34,9 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [What a lost manifest may permit](lost-evidence.md)
 - [No guess at the gate](no-guess-at-the-gate.md)
 - [Outdated digests](outdated-digests.md)
+- [What an acceptance owes](accepted-rows.md)
+- [One record for alike readings](alike-readings.md)
+- [Mending what 0.7.0 left, once](mending-at-the-upgrade.md)
 
 ## Whom to believe
 

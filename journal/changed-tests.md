@@ -105,3 +105,20 @@ Each was put back, or read by a model that had not changed it.
 | The fault checker's excuse for a voided list | Right. A list that lets rows go must be voided once the other copy is no longer proved. The excuse needs such a list, a write to another archive in that span, and that cause in the history. |
 | `ErasureUnderChangeTest` | Right. The removed cases demanded that an erasure follows a guess by path, which passed an unrelated table's loss. The partial copy is still tested, and must now fail its audit. |
 | `SpeltOutFolderTest` | As strict. An erasure now stays open longer, and the test asserts exactly when it closes. |
+
+## Tests of the fixes that were replaced
+
+A model that had changed none of them read each replacement, and accepted it.
+
+| Test | Why |
+|---|---|
+| `ControlPlaneLoadTest` | A gate now lists other tables' archives. Its own requests keep their bound of 400, and the others' must be exactly 122. Against 0.7.0, the sum is [a raised limit](no-guess-at-the-gate.md). |
+| `RestoreRuleTest.soItDoesAfterAFurtherErasure`, an expected failure | It demanded that a join drops a stale remainder. The upgrade refuses instead, which `FormerStoriesTest` shows on a real ledger of 0.7.0. |
+| The expected failure for a restored hash key | It demanded a new key at every restore. `StolenKeyTest` demands one only under `--key-stolen`. |
+| `SupersededNodesTest` | It [took the first node's log for the newest](bugs/superseded-node-drops-recover-in-silence.md). |
+
+`MonthlyWavesTest` failed twice, each time by exactly one file that was fetched again. I blamed load, a repeated request and a straggler's copy in turn, and all three were wrong. The archive's index takes one absent key in 45,000
+for a present one, and the test looks up 3,040 under random hash keys, so it failed one run in 15 by design. It now sets such files apart, only in the damaged shard and the month's own files, and allows four in the year. A drill-down that fetched one needless file a month still fails it.
+
+The simulation's seed 467 met a case that its model lacked, once a fix had shifted the random draws: a half-deleted source gains a file whose rows all lie outside the range. That is a top-up of no rows, in 0.7.0 too.
+The model now demands of any top-up that the archive has exactly the released rows, and the source no others.

@@ -6,8 +6,8 @@
 
 **Cause.** An audit reads afresh, so it gives the job a new revision, and that cancels all its commands. The gate began again each time.
 
-**Fix.** An audit waits for those commands of its job that have begun again once. Letting it wait for every gate would have spared that repeat, but an operator who suspects damage should be able to audit at once, and a gate must not rest on scans from before that audit. Only the job's own audits wait, so this wait has no limit.
+**Fix.** An audit waits for those commands of its job that have begun again once. Letting it wait for every gate would have spared that repeat, but an operator who suspects damage should be able to audit at once, and a gate must not rest on scans from before that audit. Only the audits of the command's own jobs wait, so this wait has no limit. I first counted only the announcing job of an erasure, and a tester starved one with the audits of a job that shared its archive.
 
 **Cost.** An audit can wait for as long as one gate or erasure of its job takes.
 
-**Test.** `OvertakenGateTest.itEndsAlthoughEachOfItsAttemptsOutlastsTheAuditsTimer`.
+**Test.** `OvertakenGateTest.itEndsAlthoughEachOfItsAttemptsOutlastsTheAuditsTimer`, and the test after it.

@@ -14,11 +14,14 @@ public final class Urls {
     private static final Pattern WITH_PASSWORD = Pattern.compile(
             "(?i)(?<![a-z0-9+.-])[a-z][a-z0-9+.-]*+://(?:[^\\s/:]*+:(?![0-9]+/)\\S*@|\\S*[?;&]\\w*password=)[^\\s']*");
 
+    private static final Pattern PASSWORD_OPTION = Pattern.compile("(?i)(?<=password=)[^\\s']+");
+
     private Urls() {}
 
-    /** Any text, with each URL that has a password as {@link #shown}. */
+    /** Any text, with each URL that has a password as {@link #shown}, and without any word after {@code password=}. */
     public static String withoutPasswords(String text) {
-        return WITH_PASSWORD.matcher(text).replaceAll(url -> Matcher.quoteReplacement(shown(url.group())));
+        String shortened = WITH_PASSWORD.matcher(text).replaceAll(url -> Matcher.quoteReplacement(shown(url.group())));
+        return PASSWORD_OPTION.matcher(shortened).replaceAll("***");
     }
 
     /** The URL without its login and its parameters, either of which may hold a secret. */

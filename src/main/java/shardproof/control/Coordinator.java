@@ -1,7 +1,9 @@
 package shardproof.control;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -17,6 +19,7 @@ import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.common.Json;
 import shardproof.common.Refusal;
+import shardproof.control.erase.ArchiveTurns;
 import shardproof.control.erase.Erasing;
 import shardproof.control.export.JobExport;
 import shardproof.control.export.KeyTransfer;
@@ -124,7 +127,7 @@ final class Coordinator implements Service {
             case Request.ExportKeys request -> read(() -> new KeyTransfer(environment, ledger).export(request));
             case Request.ImportKeys request -> read(() -> new KeyTransfer(environment, ledger).keep(request));
             case Request.Forget request -> change(caller, () -> forget(caller, request.name(), name));
-            case Request.Ending request -> change(caller, () -> acts().end(caller, request, name));
+            case Request.Ending request -> change(caller, () -> acts(drivers).end(caller, request, name));
             case Request.Erase request -> oblige(caller, () -> erase(caller, request, name));
             case Request.Cancel request -> change(caller, () -> cancel(caller.name(), request.name(), name));
             case Request.Check request -> oblige(caller, () -> check(caller, request));
@@ -204,20 +207,24 @@ final class Coordinator implements Service {
                     .toList()));
         }
         return repeatIfCancelled(
-                caller, job, drivers.current(job).check(caller, request), () -> check(caller, request));
+                caller, Set.of(job), drivers.current(job).check(caller, request), () -> check(caller, request));
     }
 
     private CompletableFuture<Reply.Acted> erase(Caller caller, Request.Erase request, @Nullable String name) {
+        Set<String> jobs = new HashSet<>();
         return repeatIfCancelled(
-                caller, request.job().name(), acts().erase(caller, request, name), () -> erase(caller, request, name));
+                caller,
+                jobs,
+                acts(drivers.telling(jobs::add)).erase(caller, request, name),
+                () -> erase(caller, request, name));
     }
 
-    private Acts acts() {
+    private Acts acts(ArchiveTurns turns) {
         return new Acts(
                 environment,
                 ledger,
                 log,
-                new Erasing(environment, ledger, drivers, alarms, precedence),
+                new Erasing(environment, ledger, turns, alarms, precedence),
                 intake.removals());
     }
 
@@ -242,7 +249,7 @@ final class Coordinator implements Service {
         CompletableFuture<Reply.Done> done = withdrawal
                 .thenCompose(act -> intake.removals().remove(job, act.orElse(null), name))
                 .thenApply(removed -> new Reply.Done());
-        return repeatIfCancelled(caller, job, done, () -> forget(caller, job, name));
+        return repeatIfCancelled(caller, Set.of(job), done, () -> forget(caller, job, name));
     }
 
     private CompletableFuture<Reply.Done> cancel(String caller, String job, @Nullable String name) {
@@ -336,9 +343,9 @@ final class Coordinator implements Service {
     }
 
     private <T> CompletableFuture<T> repeatIfCancelled(
-            Caller caller, String job, CompletableFuture<T> command, Supplier<CompletableFuture<T>> again) {
+            Caller caller, Set<String> jobs, CompletableFuture<T> command, Supplier<CompletableFuture<T>> again) {
         return command.exceptionallyCompose(failure -> Futures.cause(failure) instanceof CancellationException
-                ? onLoop(() -> precedence.repeating(job, change(caller, again)))
+                ? onLoop(() -> precedence.repeating(jobs, change(caller, again)))
                 : CompletableFuture.failedFuture(failure));
     }
 

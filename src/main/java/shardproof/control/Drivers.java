@@ -66,7 +66,7 @@ final class Drivers implements ArchiveTurns {
 
     /** Cancels all that the old driver began. */
     JobDriver replace(String job) {
-        JobDriver driver = new JobDriver(sessions.apply(ledger.state(job)), workingSets, precedence);
+        JobDriver driver = new JobDriver(sessions.apply(ledger.state(job)), workingSets);
         driver.session.precedence = precedence;
         driver.session.ofJob = name -> Optional.ofNullable(byJob.get(name)).map(other -> other.session);
         JobDriver old = byJob.put(job, driver);

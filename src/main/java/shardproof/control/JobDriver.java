@@ -26,7 +26,6 @@ import shardproof.control.release.ReleaseCheck;
 import shardproof.control.runtime.Environment;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.JobLog;
-import shardproof.control.runtime.Precedence;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.ListingSnapshot;
@@ -56,7 +55,6 @@ final class JobDriver {
     final WorkingSets.WorkingSet room;
 
     private final ChangeDetector detector;
-    private final Precedence precedence;
     private @Nullable Verification verification;
     private boolean tidying;
 
@@ -66,8 +64,7 @@ final class JobDriver {
     private long ticksSinceListing;
     private long busyTicks;
 
-    JobDriver(Session session, WorkingSets workingSets, Precedence precedence) {
-        this.precedence = precedence;
+    JobDriver(Session session, WorkingSets workingSets) {
         room = workingSets.new WorkingSet(session);
         this.session = session;
         this.detector = new ChangeDetector(session, room);
@@ -86,7 +83,7 @@ final class JobDriver {
                 || !state.revision().equals(session.revision)) {
             return;
         }
-        Verification started = new Verification(session, detector, runs, precedence.ticket());
+        Verification started = new Verification(session, detector, runs, session.precedence.ticket());
         verification = started;
         room.during(() -> started.run(ErasureUpkeep::after))
                 .exceptionallyCompose(failure -> abandon(runs.lastKey(), failure))

@@ -131,7 +131,7 @@ public final class Layout {
         }
     }
 
-    /** Such a path could never be read, and the ledger would show it to every reader. */
+    /** Such a folder could never be read, and the ledger would show it to every reader. */
     public void requireNoLogin() {
         JobRules.require(
                 Stream.concat(
@@ -140,6 +140,9 @@ public final class Layout {
                         .noneMatch(
                                 path -> path != null && WITH_LOGIN.matcher(path).lookingAt()),
                 "an s3:// path cannot hold keys; give them in a profile, or in the AWS_ variables");
+        JobRules.require(
+                job.profiles().values().stream().noneMatch(name -> name.contains("://")),
+                "a profile is a name in the AWS configuration, and no URL");
     }
 
     /** A shard's source folder for messages, spelt without leading zeros; null while the shard is not exported. */

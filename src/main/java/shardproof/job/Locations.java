@@ -18,7 +18,7 @@ import shardproof.common.BadInputException;
 
 /** Gives each folder that an operator can type one spelling, so that overlap shows in the text. */
 public final class Locations {
-    private static final Pattern SCHEME = Pattern.compile("jdbc:|[^/]*://");
+    private static final Pattern SCHEME = Pattern.compile("jdbc:|[^/]*://|(?i:s3[an]?):/");
     private static final int MAX_LINKS = 40;
 
     private Locations() {}

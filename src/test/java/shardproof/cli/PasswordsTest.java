@@ -20,6 +20,7 @@ class PasswordsTest {
             strings = {
                 "postgresql://ann:hunter2@db/app",
                 "plan postgresql://ann:hunter2@db/app",
+                "plan job.yaml db/app --password=hunter2",
                 "plan job.yaml mysql://ann:hun/ter2@db/app",
                 "plan job.yaml --sorce=jdbc:postgresql://db/app?user=ann&password=hunter2"
             })
@@ -36,19 +37,26 @@ class PasswordsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"hunter2", "hun/ter2", "hun{ter2"})
-    void keysInAPathReachNeitherAMessageNorTheLedger(String secret) throws IOException {
+    @ValueSource(
+            strings = {
+                "{path: 's3://KEY:hunter2@bucket/'}",
+                "{path: 's3://KEY:hun/ter2@bucket/'}",
+                "{path: 's3://KEY:hun{ter2@bucket/'}",
+                "{path: 's3:/KEY:hunter2@bucket/'}",
+                "{path: 's3://bucket/', profile: 'https://KEY:hunter2@host'}"
+            })
+    void keysInAPathReachNeitherAMessageNorTheLedger(String archive) throws IOException {
         Path job = Files.writeString(root.resolve("job.yaml"), """
                 name: leaky
                 columns: {id: int}
                 key: [id]
                 shards: {count: 1, column: id, rule: modulo}
                 source: {path: source/}
-                archive: {path: "s3://KEY:%s@bucket/archive/"}
-                """.formatted(secret));
+                archive: %s
+                """.formatted(archive));
         Path state = root.resolve("state");
         assertThat(Result.run("verify", job, "--state", state).expect(2).err())
-                .contains("s3://")
+                .containsAnyOf("s3:/", "no URL")
                 .doesNotContain("ter2");
         assertThat(Result.run("jobs", "--state", state).out()).doesNotContain("leaky");
     }

@@ -3,6 +3,8 @@ package shardproof.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.oracle.DuckDb.quote;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -11,8 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import javax.net.ServerSocketFactory;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
@@ -43,6 +47,8 @@ class MonthlyWavesTest {
 
     private final Bucket archive = new Bucket();
     private final AtomicLong servedBytes = new AtomicLong();
+    private final Multiset<String> servedFiles = ConcurrentHashMultiset.create();
+    private final List<String> falseHits = new ArrayList<>();
 
     @AutoClose
     private final DuckDb duck = new DuckDb(1);
@@ -64,6 +70,7 @@ class MonthlyWavesTest {
                 Path job = export(month);
                 Result.run("map", job, "--out", root.resolve("map.csv")).expect(0);
 
+                servedFiles.clear();
                 JsonNode report = verify(api, job, false);
                 assertThat(report.findValuesAsString("verdict")).containsExactly("VERIFIED", "MISMATCH");
                 assertThat(report.at("/shards/1/truncated").asBoolean()).isTrue();
@@ -72,7 +79,7 @@ class MonthlyWavesTest {
                 assertThat(report.at("/shards/0/sourceRowsOutside").asInt()).isEqualTo(2);
                 assertThat(report.at("/shards/0/sourceRowsNull").asInt()).isEqualTo(1);
                 // Naming the bad keys fetches their small files again.
-                assertThat(servedBytes.getAndSet(0))
+                assertThat(servedBytes.getAndSet(0) - bytesOfFalseHits(month))
                         .as("month %d", month)
                         .isBetween(firstRead, firstRead + storedBytes("tenant=1/" + month + "-"));
 
@@ -91,6 +98,8 @@ class MonthlyWavesTest {
                     Files.delete(root.resolve("export-" + month, shard, "part"));
                 }
             }
+
+            assertThat(falseHits).hasSizeLessThan(5);
 
             assertThat(cluster.run("audit", "--all", "--json").expect(0).out()).hasLineCount(MONTHS);
             assertThat(servedBytes.get()).isEqualTo(2 * storedBytes("") - storedBytes("/1-"));
@@ -129,8 +138,23 @@ class MonthlyWavesTest {
         LoopbackS3.Answer answer = archive.answer(request);
         if (request.method().equals("GET") && archive.objects().containsKey(request.key())) {
             servedBytes.addAndGet(answer.body().byteSize());
+            servedFiles.add(request.key());
         }
         return answer;
+    }
+
+    /**
+     * Under a job's random hash key, the index takes one absent key in 45,000 for a present one, and that file is fetched again.
+     * A year looks up 40 keys in each of 76 other files of the damaged shard, so it has five such hits once in 100 million runs.
+     */
+    private long bytesOfFalseHits(int month) {
+        List<String> hits = IntStream.rangeClosed(2, 4 + month)
+                .filter(tenant -> tenant % 3 > 0)
+                .mapToObj(tenant -> "tenant=%d/%d-first".formatted(tenant, month))
+                .filter(file -> servedFiles.count(file) == 2)
+                .toList();
+        falseHits.addAll(hits);
+        return hits.stream().mapToLong(this::storedBytes).sum();
     }
 
     private long storedBytes(String pathPart) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,7 +36,7 @@ class AbandonedSelectorTest extends OnSite {
         });
 
         try (var _ = new LoneLeader(site)) {
-            swept.await();
+            assertThat(swept.await(2, TimeUnit.MINUTES)).isTrue();
             Site.await(() -> !Files.exists(site.path(SELECTOR)));
         }
 

@@ -50,8 +50,9 @@ class InterruptedActTest extends OnErasures {
         assertThat(damaged()).containsExactly("3 3 0");
     }
 
-    @Test
-    void soIsOneWithoutACheckByteAsVersion070LeftIt() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsOneWithoutACheckByteAsVersion070LeftIt(boolean besideAnother) throws Exception {
         releaseAll();
         String first = erase(tenants(3)).id();
         site.append(new ErasureCommand.Subtract(
@@ -67,11 +68,16 @@ class InterruptedActTest extends OnErasures {
         assertThat(ledger().state("notes").custody().erasure(first).checkByte()).isNull();
         site.delete("state/work/scratch");
         recorded(withdraw(erase(tenants(4))));
-        ActRecord neighbour = erase(tenants(0));
+        List<String> tied = new ArrayList<>(List.of(first));
+        if (besideAnother) {
+            // Nothing tells it from a repeat.
+            tied.add(erase(tenants(0)).id());
+        }
         ActRecord repeat = erase(tenants(3));
+        tied.addFirst(repeat.id());
 
         assertThat(withdraw(repeat).code()).isEqualTo(Code.ERASURE_OPEN);
-        recorded(site.call(withdrawal(List.of(repeat.id(), first, neighbour.id()))));
+        recorded(site.call(withdrawal(tied)));
         passes();
     }
 

@@ -66,15 +66,41 @@ class OvertakenGateTest extends OnErasures {
         assertThat(site.status().lastAudit().passed()).isTrue();
     }
 
+    @Test
+    void soDoesAnErasureWhileAJobThatSharesItsArchiveIsAudited() throws IOException {
+        site.write("job.yaml", Site.JOB.replace("name: notes", "name: sharer"));
+        site.verifyAndRelease();
+        Job sharer = site.job();
+        site.write("job.yaml", Site.JOB);
+        site.verify();
+        site.store.always(
+                WatchedStore.Moment.BEFORE_READ,
+                Site.archive(3),
+                () -> (isAuditing() ? CompletableFuture.completedFuture(null) : beginAudit(sharer)).join());
+
+        assertThat(erase(tenants(3)).rows()).isEqualTo(3);
+        assertThat(audits).hasValueBetween(2, MOST_AUDITS - 1);
+        site.store.behave();
+        Site.await(() -> !isAuditing());
+    }
+
+    private synchronized boolean isAuditing() {
+        return !audit.isDone();
+    }
+
+    private void runAudit(Job job) {
+        long run = site.call(new Request.Audit(job, null, null, false)).run();
+        Site.await(() -> site.call(new Request.Status(job.name(), null, List.of(), false))
+                        .finishedRun()
+                >= run);
+    }
+
     /** Completes once the audit has ended, or has been made to wait. The first has no reason to. */
     private synchronized CompletableFuture<Void> beginAudit(Job job) {
         if (audits.get() == MOST_AUDITS) {
             return audit;
         }
-        audit = audit.thenRunAsync(
-                () -> site.finish(
-                        site.call(new Request.Audit(job, null, null, false)).run()),
-                Thread::startVirtualThread);
+        audit = audit.thenRunAsync(() -> runAudit(job), Thread::startVirtualThread);
         return audit.copy().completeOnTimeout(null, audits.incrementAndGet() == 1 ? 60 : 1, TimeUnit.SECONDS);
     }
 }

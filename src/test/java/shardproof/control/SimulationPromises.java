@@ -5,6 +5,9 @@ import static shardproof.control.SimulationFiles.ARCHIVE;
 import static shardproof.control.SimulationFiles.JOB;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -15,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -442,6 +446,10 @@ final class SimulationPromises {
         checkCurrent(BOUND, covered, covered.sealed());
         checkEvidence(covered, null);
 
+        if (basis.source().topUp() != null) {
+            checkTopUp(decision, covered);
+            return;
+        }
         boolean released = isReleased(covered);
         // An audit judges the released files whatever the job now counts, and its code keeps it from the gate.
         boolean audited = released && decision.code() == Code.RELEASED_TERMS_DIFFER;
@@ -501,6 +509,29 @@ final class SimulationPromises {
                     right);
         }
         events.note("decided " + decision.verdict() + (released ? " after release" : ""), shard);
+    }
+
+    /** No late row comes to both sides beside a half-deleted source, so a top-up can only be of files whose rows lie outside the range. */
+    private void checkTopUp(Decision decision, Covered covered) {
+        Covered kept = released(decision.shard());
+        events.require(
+                kept != null
+                        && decision.verdict() == Verdict.VERIFIED
+                        && archivedRows(covered).equals(archivedRows(kept))
+                        && Multisets.containsOccurrences(
+                                archivedRows(kept), HashMultiset.create(rowsOf(covered.source())))
+                        && Stream.concat(covered.source().stream(), covered.archive().stream())
+                                .allMatch(file -> file.rows != null),
+                RIGHT,
+                "%s",
+                decision);
+        events.note("decided a top-up", decision.shard());
+    }
+
+    private Multiset<SimulationFiles.Row> archivedRows(Covered covered) {
+        return rowsOf(covered.archive()).stream()
+                .filter(row -> row.workspace() % files.shards == covered.shard())
+                .collect(Collectors.toCollection(HashMultiset::create));
     }
 
     private void checkRelease(int shard, ShardState old, String callers) {

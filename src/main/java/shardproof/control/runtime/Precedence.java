@@ -34,10 +34,13 @@ public final class Precedence {
                 ahead.stream().map(ticket -> ticket.ended).toArray(CompletableFuture<?>[]::new));
     }
 
-    /** Notes a command that has begun again because a new revision of its job has cancelled it. */
-    public <T> CompletableFuture<T> repeating(String job, CompletableFuture<T> command) {
+    /** Notes a command that has begun again because a new revision of one of its jobs has cancelled it. */
+    public <T> CompletableFuture<T> repeating(Set<String> jobs, CompletableFuture<T> command) {
         repeatsByJob.values().removeIf(CompletableFuture::isDone);
-        repeatsByJob.put(job, CompletableFuture.allOf(giveWayIn(job), command).exceptionally(_ -> null));
+        for (String job : jobs) {
+            repeatsByJob.put(
+                    job, CompletableFuture.allOf(giveWayIn(job), command).exceptionally(_ -> null));
+        }
         return command;
     }
 
