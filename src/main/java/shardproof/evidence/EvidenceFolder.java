@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
-import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,18 +27,13 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipException;
-import org.jspecify.annotations.Nullable;
 import shardproof.api.Reply;
 import shardproof.common.AtomicFiles;
 import shardproof.common.BadInputException;
-import shardproof.common.Json;
 import shardproof.common.LostOutputException;
 import shardproof.common.PrivateFiles;
 import shardproof.common.Sha256;
-import shardproof.manifest.FileEntry;
 import shardproof.manifest.Manifest;
-import shardproof.store.Stores;
-import shardproof.store.s3.S3Version;
 
 /** A folder of shards' documents and manifest nodes, and what each is called there. A bundle has the same layout. */
 public record EvidenceFolder(Path folder) implements Manifest.Nodes {
@@ -289,23 +283,6 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
         write(sourceFiles(shard), text.toString().getBytes(UTF_8));
     }
 
-    /** The same files, each with what tells a deletion whether it is still the verified one. */
-    public void saveGuards(int shard, List<FileEntry> files) throws IOException {
-        record Guard(
-                String path,
-                @Nullable String sha256,
-                @Nullable String etag) {}
-        var lines = new ByteArrayOutputStream();
-        for (FileEntry entry : files) {
-            String etag = Stores.isRemote(entry.path())
-                    ? S3Version.eTagOf(entry.file().version())
-                    : null;
-            lines.writeBytes(Json.bytes(new Guard(entry.path(), entry.sha256(), etag)));
-            lines.write('\n');
-        }
-        write(guards(shard), lines.toByteArray());
-    }
-
     public void saveScript(int shard, byte[] sql) throws IOException {
         write(script(shard, ""), sql);
         Files.deleteIfExists(script(shard, STALE_SUFFIX));
@@ -320,7 +297,7 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
         if (Files.isDirectory(folder)) {
             for (int shard : shards) {
                 Files.deleteIfExists(sourceFiles(shard));
-                Files.deleteIfExists(guards(shard));
+
                 if (Files.exists(script(shard, ""))) {
                     Files.move(script(shard, ""), script(shard, STALE_SUFFIX), StandardCopyOption.REPLACE_EXISTING);
                 }
@@ -330,10 +307,6 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
 
     private Path script(int shard, String suffix) {
         return folder.resolve(nameOf(shard) + ".sql" + suffix);
-    }
-
-    private Path guards(int shard) {
-        return folder.resolve(nameOf(shard) + ".files.jsonl");
     }
 
     private Path sourceFiles(int shard) {

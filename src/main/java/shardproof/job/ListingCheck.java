@@ -4,6 +4,7 @@ import static shardproof.job.FileRole.ARCHIVE;
 import static shardproof.job.ListingFindings.SHARED;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -117,11 +118,13 @@ public final class ListingCheck {
         last = path;
     }
 
-    private void noteEmptyBatches() throws IOException {
+    private void noteEmptyBatches(String topFolder) throws IOException {
         for (String folder : emptyFolders) {
             BitSet shards = layout.sourceFolders().holdingBatches(folder);
             if (!shards.isEmpty()
-                    && !Layout.isHidden(folder.substring(parentOf(folder).length()))
+                    && Splitter.on('/')
+                            .splitToStream(folder.substring(topFolder.length()))
+                            .noneMatch(Layout::isHidden)
                     && mayBeBatch(shards.nextSetBit(0), folder)
                     && !goesOnInAnotherRange(folder)) {
                 noteBatches(folder, shards, false, false);
@@ -245,7 +248,7 @@ public final class ListingCheck {
         tables.values().forEach(path -> refuseTable(path, archive));
         findEmptyTemporaryFolders(topFolder);
         leaveFolder("");
-        noteEmptyBatches();
+        noteEmptyBatches(topFolder);
         for (String staging : unfinished) {
             refuseShards(
                     layout.sourceFolders().overlapping(parentOf(staging)),

@@ -16,7 +16,8 @@ public sealed interface ProbeTask<R extends Result> extends Task<R> {
             implements ProbeTask<ProbeResult.Twins> {}
 
     /**
-     * Asks the store when the shards' files expire, from every {@code parts}th page of an archive's node.
+     * Asks the store when the shards' files expire, from every {@code parts}th page of an archive's node. Every gate asks this,
+     * so its first part also delivers all workers' findings.
      *
      * @param looksAround whether the folders above both sides must be open to a listing too
      * @param archive null for the job's own
@@ -48,7 +49,7 @@ public sealed interface ProbeTask<R extends Result> extends Task<R> {
     record FindCold() implements ProbeTask<Result.Named> {}
 
     /**
-     * Finds where the archive's top folder really lies. A gate sets {@code sync}, which first makes its files durable, and delivers every worker's findings.
+     * Finds where the archive's top folder really lies, and first makes its files durable if {@code sync} is set.
      *
      * @param source a source's top folder to hold the others against, in place of the archive
      */

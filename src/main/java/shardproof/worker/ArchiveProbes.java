@@ -26,9 +26,7 @@ import shardproof.task.Result;
 /** The tasks that ask the store about the archive what no listing shows. */
 record ArchiveProbes(TaskContext context) {
     ProbeResult.Identified identify(ProbeTask.Identify task) throws IOException {
-        if (task.sync()) {
-            context.relayFindings();
-        }
+
         Store store = context.store;
         String archive = task.source() != null ? task.source() : context.layout.archiveRoot();
         return ask(() -> {
@@ -72,6 +70,9 @@ record ArchiveProbes(TaskContext context) {
     }
 
     ProbeResult.Expiries expiry(ProbeTask.Expiry task) throws IOException {
+        if (task.part() == 0 && task.archive() == null) {
+            context.relayFindings();
+        }
         if (task.looksAround()) {
             requireOpenSurroundings(task.shards());
             requireOwnFiles();

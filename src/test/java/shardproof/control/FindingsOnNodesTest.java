@@ -91,6 +91,8 @@ class FindingsOnNodesTest extends OnNodes {
         beforeWorkersRequest = _ -> {};
         join("another", sound);
 
+        assertThat(site.fetch(1).code()).isEqualTo(Code.ARCHIVE_IN_DOUBT);
+
         assertOnlyAGoodReadOpensTheGate(sound, 1, certificate);
     }
 

@@ -35,6 +35,7 @@ import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.Test;
 import shardproof.common.Code;
+import shardproof.common.KnownBug;
 import shardproof.job.QueryEngine;
 import shardproof.job.SideSettings;
 import shardproof.row.Column;
@@ -245,6 +246,17 @@ class ReadBackTest {
                 new TestFile(ints("v", (int) LocalDate.of(1582, 10, 4).toEpochDay(), (int)
                                 LocalDate.of(1582, 10, 15).toEpochDay())
                         .as(ConvertedType.DATE)));
+    }
+
+    @Test
+    @KnownBug("a filter on an uncompared column can miss rows through Parquet's own statistics")
+    void theStatisticsOfAnUncomparedColumnAreChecked() throws FileFault {
+        MemorySegment file = floats(-3, -2, 2).segment();
+        var options = new ReadOptions(Map.of(), Set.of("v"), Set.of("id"), true);
+
+        assertThat(Tables.read(file, List.of(new Column("id", ColumnType.INT)), options, PathValues.NONE)
+                        .deferred())
+                .isNotNull();
     }
 
     @Test

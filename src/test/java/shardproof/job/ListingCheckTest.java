@@ -71,7 +71,7 @@ class ListingCheckTest {
             s/{shard} | s/0/a .spark-staging-1/0/a | ''
             s/day=1/{shard} | s/day=1/0/a s/.spark-staging-1/ | 0-3 export-unfinished
             s/{shard} | s/0/1/_SUCCESS s/0/1/a s/0/1_$folder$ s/0/2_$folder$ s/1/1/a s/1/2_$folder$ | 0 export-unfinished
-            s/{shard} | s/0/1/_SUCCESS s/0/1/a s/0/10/_SUCCESS s/0/1_$folder$ s/0/logs_$folder$ | ''
+            s/{shard} | s/0/1/_SUCCESS s/0/1/a s/0/10/_SUCCESS s/0/1_$folder$ s/0/logs_$folder$ s/0/_logs/history_$folder$ | ''
             s/{*}/{shard} | s/a/0/a s/a/_SUCCESS s/b_$folder$ | 0-3 export-unfinished
             s/{shard}/t | s/0/t/a s/0/u/_temporary/a s/1/_temporary/a | 1 export-unfinished
             s/day=1/{shard} | s/day=1/0/a s/_temporary/0/a | 0-3 export-unfinished

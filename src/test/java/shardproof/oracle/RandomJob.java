@@ -183,13 +183,15 @@ final class RandomJob {
     /** The job file. */
     @Override
     public String toString() {
+        boolean mayMisleadSpark =
+                fields.stream().anyMatch(field -> field.type().inJobFile().matches(".*(float|date|timestamp).*"));
         return """
                 name: oracle
                 columns: {%s}
                 key: %s
                 shards: {count: %s, column: %s, rule: %s}
                 source: {path: "%s"%s}
-                archive: {path: "%s"%s, notReadBy: spark}
+                archive: {path: "%s"%s}
                 offenderCap: %s
                 %s
                 """.formatted(
@@ -211,7 +213,9 @@ final class RandomJob {
                 archivePath(pathFields.stream()
                         .map(field -> "{" + field.name() + (field.type() == Type.INT && paddedInts ? ":05}" : "}"))
                         .toList()),
-                settings.ofSide(false) + (ignoresUnmapped ? ", unmapped: ignore" : ""),
+                settings.ofSide(false)
+                        + (ignoresUnmapped ? ", unmapped: ignore" : "")
+                        + (mayMisleadSpark ? ", notReadBy: spark" : ""),
                 offenderCap,
                 settings.ofJob());
     }

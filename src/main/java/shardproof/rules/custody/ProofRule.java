@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import shardproof.job.FileReading;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.job.RangeBounds;
@@ -112,8 +113,8 @@ public final class ProofRule {
         Obligation.Cover cover = coverOf(record);
         Job.Source now = job.sources().get(record.shard());
         return cover != null
-                && Objects.equals(cover.export().path(), now.path())
-                && cover.export().settings().ofReading().equals(now.settings().ofReading());
+                && new FileReading(cover.export().path(), cover.export().settings())
+                        .equals(new FileReading(now.path(), now.settings()));
     }
 
     /**
@@ -173,8 +174,7 @@ public final class ProofRule {
     }
 
     private static boolean readAlike(Home one, Home other) {
-        return one.path().equals(other.path())
-                && one.settings().ofReading().equals(other.settings().ofReading());
+        return new FileReading(one.path(), one.settings()).equals(new FileReading(other.path(), other.settings()));
     }
 
     /** False for an open bound. */
