@@ -11,4 +11,4 @@ Waiting long whenever only a vacuum holds a lock would have raced with the appli
 
 **Cost.** Queries of the parent wait for `deadlock_timeout` while a vacuum of TOAST is cancelled. A user who may not lock all those tables still has to wait for the vacuum.
 
-**Test.** `GuardScriptTest#anAutovacuumDoesNotHoldUpADrop`
+**Test.** `AutovacuumTest`

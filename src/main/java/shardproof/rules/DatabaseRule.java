@@ -3,6 +3,7 @@ package shardproof.rules;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multisets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -69,7 +70,9 @@ public record DatabaseRule(
         Digest found = digests.stream().reduce(Digest.EMPTY, Digest::plus);
         // Otherwise the scanner has left out a row that a script would delete.
         boolean allHashed = found.count() == counted;
-        boolean known = expected().anyMatch(rows -> isLeftOver(found.minus(rows))) || isLeftOfRepeated(found, digests);
+        Digest unreleased = besideEarlierSlices(digests);
+        boolean known = expected().anyMatch(rows -> rows.equals(unreleased) || isLeftOver(found.minus(rows)))
+                || isLeftOfRepeated(found, digests);
         return allHashed && known ? null : differs(label + " holds other rows than the certificate covers");
     }
 
@@ -137,6 +140,16 @@ public record DatabaseRule(
 
     private boolean isLeftOver(Digest rows) {
         return rows.equals(Digest.EMPTY) || earlier.stream().anyMatch(each -> isTail(each, hashKey, rows));
+    }
+
+    private Digest besideEarlierSlices(List<Digest> slices) {
+        Set<String> licensed = new HashSet<>();
+        earlier.stream().flatMap(each -> Stream.ofNullable(each.commitments())).forEach(licensed::addAll);
+        Digest others = Digest.EMPTY;
+        for (Digest slice : slices) {
+            others = licensed.remove(commitment(slice)) ? others : others.plus(slice);
+        }
+        return others;
     }
 
     private boolean isLeftOfRepeated(Digest found, List<Digest> slices) {

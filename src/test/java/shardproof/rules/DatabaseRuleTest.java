@@ -66,6 +66,13 @@ class DatabaseRuleTest {
     }
 
     @Test
+    void lateRowsMayLieBesideAnyWholeSlicesOfAnEarlierRelease() {
+        assertThat(Stream.of(new int[] {1, 2, 12}, new int[] {1, 12}, new int[] {1, 3, 12}, new int[] {1, 2, 13})
+                        .map(rows -> topUp.refusal(rows.length, content(rows), digests(rows)) == null))
+                .containsExactly(true, false, false, false);
+    }
+
+    @Test
     void unchangedBytesDoNotPassWithOtherDigests() {
         assertThat(repeat.refusal(4, content(1, 2, 11, 21), digests(1, 3, 11, 21)))
                 .isNotNull();

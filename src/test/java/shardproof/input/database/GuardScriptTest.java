@@ -229,36 +229,6 @@ class GuardScriptTest extends OnDatabase {
         }
     }
 
-    /** The cost settings stand in for a table whose vacuum takes hours. */
-    @ParameterizedTest
-    @ValueSource(strings = {"old", "others", "authors"})
-    void anAutovacuumDoesNotHoldUpADrop(String vacuumed) throws Exception {
-        admin.execute("""
-                CREATE TABLE others PARTITION OF notes DEFAULT;
-                CREATE TABLE authors (id int PRIMARY KEY);
-                ALTER TABLE old ALTER body SET STORAGE EXTERNAL;
-                ALTER TABLE %1$s SET (%2$sautovacuum_vacuum_cost_delay = 100, %2$sautovacuum_vacuum_cost_limit = 1);
-                INSERT INTO others SELECT generate_series(20, 200000);
-                INSERT INTO authors SELECT generate_series(-5, 200000);
-                ALTER TABLE old ADD FOREIGN KEY (id) REFERENCES authors;
-                INSERT INTO old VALUES (-1, repeat('x', 8000000));
-                DELETE FROM old WHERE id = -1
-                """.formatted(vacuumed, vacuumed.equals("old") ? "toast." : ""));
-        try {
-            admin.execute("ALTER SYSTEM SET autovacuum_naptime = 1");
-            admin.execute("SELECT pg_reload_conf()");
-            await(
-                    admin,
-                    "SELECT 1 FROM pg_stat_progress_vacuum, pg_class c WHERE datname = current_database() AND relname = '%s' AND relid = c.%s"
-                            .formatted(vacuumed, vacuumed.equals("old") ? "reltoastrelid" : "oid"));
-
-            assertThat(run(drop).expect(0).err()).contains("dropped the table");
-        } finally {
-            admin.execute("ALTER SYSTEM RESET autovacuum_naptime");
-            admin.execute("SELECT pg_reload_conf(); DROP TABLE notes, authors");
-        }
-    }
-
     @Test
     void aPublicationThatForwardsNoneOfTheseDeletionsStopsNothing() throws Exception {
         admin.execute("""

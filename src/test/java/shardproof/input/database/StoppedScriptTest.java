@@ -60,7 +60,7 @@ class StoppedScriptTest extends OnNotes {
         }
         Files.delete(released);
 
-        assertThat(run("verify", jobFile).exitCode()).isNotZero();
+        assertThat(run("verify", jobFile).exitCode()).isIn(1, 3);
     }
 
     @ParameterizedTest
@@ -78,8 +78,8 @@ class StoppedScriptTest extends OnNotes {
             duck.execute("COPY (FROM %s WHERE NOT %s) TO %1$s".formatted(DuckDb.quote(released), lost));
         }
 
-        assertThat(run("verify", jobFile).exitCode()).isNotZero();
-        assertThat(run("audit", jobFile).exitCode()).isNotZero();
+        assertThat(run("verify", jobFile).exitCode()).isIn(1, 3);
+        assertThat(run("audit", jobFile).exitCode()).isIn(1, 3);
         release(1, "--sql=delete");
     }
 
@@ -141,7 +141,7 @@ class StoppedScriptTest extends OnNotes {
         }
         assertThat(run("verify", jobFile).exitCode())
                 .as("a slice that is archived twice is no later row")
-                .isNotZero();
+                .isIn(1, 3);
     }
 
     @Test

@@ -1,0 +1,52 @@
+package shardproof.input.database;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import shardproof.cli.Result;
+import shardproof.input.database.DatabaseServer.Product;
+
+/** Each test has a server of its own, whose autovacuum has no other tests' tables to work off first. */
+class AutovacuumTest extends OnDatabase {
+    @Override
+    Product product() {
+        return Product.POSTGRES;
+    }
+
+    @Override
+    DatabaseServer server() throws Exception {
+        return DatabaseServer.withLogicalWal();
+    }
+
+    /** The cost settings stand in for a table whose vacuum takes hours. */
+    @ParameterizedTest
+    @CsvSource({"old, toast., reltoastrelid", "others, '', oid", "authors, '', oid"})
+    void aVacuumDoesNotHoldUpADrop(String table, String settingsPrefix, String vacuumed) throws Exception {
+        try (var _ = server) {
+            admin.execute("""
+                    CREATE TABLE notes (id int PRIMARY KEY, body text STORAGE EXTERNAL) PARTITION BY RANGE (id);
+                    CREATE TABLE old PARTITION OF notes FOR VALUES FROM (0) TO (10);
+                    CREATE TABLE others PARTITION OF notes DEFAULT;
+                    CREATE TABLE authors (id int PRIMARY KEY);
+                    ALTER TABLE old ADD FOREIGN KEY (id) REFERENCES authors;
+                    ALTER TABLE %1$s SET (%2$sautovacuum_vacuum_cost_delay = 100, %2$sautovacuum_vacuum_cost_limit = 1);
+                    INSERT INTO others SELECT generate_series(10, 200000);
+                    INSERT INTO authors SELECT generate_series(0, 200000);
+                    INSERT INTO old VALUES (0, repeat('x', 8000000))
+                    """.formatted(table, settingsPrefix));
+            Path script =
+                    Files.writeString(root.resolve("drop.sql"), dropScript(assertSlicesCoverEachRowOnce("old", 1)));
+            admin.execute("ALTER SYSTEM SET autovacuum_naptime = 1");
+            admin.execute("SELECT pg_reload_conf()");
+            await(
+                    admin,
+                    "SELECT 1 FROM pg_stat_progress_vacuum, pg_class c WHERE relname = '%s' AND relid = c.%s"
+                            .formatted(table, vacuumed));
+
+            assertThat(Result.of(server.psql(name, script)).expect(0).err()).contains("dropped the table");
+        }
+    }
+}
