@@ -14,6 +14,9 @@ The two commits ran in turn on an idle AMD EPYC VM, after one warm-up each.
 
 The median is 1.7% higher, which lies within the spread. Four of the five pairs were slower.
 
+The same comparison was made again with `66c46cd7`, which adds the checks of what Spark misreads in plain folders. 0.7.0 took 82.4, 89.2, 86.1 and 85.2, and that commit 81.3, 87.4, 86.1 and 89.2.
+The medians are 85.7 and 86.8.
+
 ## The control plane
 
 `scripts/control-plane-load --dir NEW --damaged 149 --checks 1` ran once, on 32 cores with a load of 35 to 53. The figures of 0.7.0 are its own, from an idle machine.
@@ -31,7 +34,7 @@ The median is 1.7% higher, which lies within the spread. Four of the five pairs 
 The gate now [proves the other 99 tables at their homes](no-guess-at-the-gate.md). That made 148 listings of other archives, with 248,000 requests to S3 and as many to the work store.
 99 would do. The rest were probably second attempts at stragglers, which was not traced.
 
-The load only models such a listing, and no test holds that model to the real task. It also takes every other archive for unchanged. One that has been compacted since its last audit is read, at every gate.
+The load only models such a listing. `ChargesTest` has since shown that it charged a fifth too few requests, so those counts are too low. It also takes every other archive for unchanged. One that has been compacted since its last audit is read, at every gate.
 
 ## Not measured
 

@@ -17,3 +17,14 @@ On `e55fe47e`, all 13 jobs got their right answers, four of them from a mock of 
 
 The same check found that the reader had grown stricter while its version stayed, so earlier verdicts were not read again. Two constants had to be raised by hand. Task ids now follow `ReaderVersion`, and
 `ReaderVersionTest` fails when the reader's messages change. It cannot see a stricter rule that reuses a message. A hash of all the reader's code would, but it would fail at every edit, and so be updated without thought.
+
+## After the first fixes of 0.7.0
+
+All 286 reproductions ran on `60bd9de7`, without their controls. 280 held, and none broke.
+
+| Still showed | Since then |
+|---|---|
+| `erase_starved_by_other_job`, `late_row_blocks_table_source` | Fixed. |
+| `known_k31_missing_marks`, `k5_rewritten_copy_lists_released_keys` | Known issues. |
+| `rot_seen_by_audit_stops_no_release` | The script [checks before the rotten file is fetched](bugs/rot-seen-by-audit-stops-no-release.md). |
+| `upgrade_step_for_intervals_is_refused` | [The refusal is right](bugs/upgrade-step-for-intervals-is-refused.md), and the changelog's step was mended. |

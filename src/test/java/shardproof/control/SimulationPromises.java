@@ -273,7 +273,9 @@ final class SimulationPromises {
             Long counted = job.sources().get(shard.shard()).rows();
             SimulationAnswer answer = SimulationAnswer.of(shard.shard(), files.shards, left, archive, counted);
             Set<Verdict> right = Set.of(answer.verdict());
-            if (released != null && !left.containsAll(released.source())) {
+            if (shard.topUp() != null && isEmptyTopUp(shard.shard(), left, archive)) {
+                right = Set.of(Verdict.VERIFIED);
+            } else if (released != null && !left.containsAll(released.source())) {
                 right = !released.source().containsAll(left)
                         ? onRemainingSource(released, left, answer, job)
                         : Set.of(onRelease(released, shard, archive, job));
@@ -447,7 +449,11 @@ final class SimulationPromises {
         checkEvidence(covered, null);
 
         if (basis.source().topUp() != null) {
-            checkTopUp(decision, covered);
+            events.require(
+                    decision.verdict() == Verdict.VERIFIED && isEmptyTopUp(shard, covered.source(), covered.archive()),
+                    RIGHT,
+                    "%s",
+                    decision);
             return;
         }
         boolean released = isReleased(covered);
@@ -511,26 +517,22 @@ final class SimulationPromises {
         events.note("decided " + decision.verdict() + (released ? " after release" : ""), shard);
     }
 
-    /** No late row comes to both sides beside a half-deleted source, so a top-up can only be of files whose rows lie outside the range. */
-    private void checkTopUp(Decision decision, Covered covered) {
-        Covered kept = released(decision.shard());
-        events.require(
-                kept != null
-                        && decision.verdict() == Verdict.VERIFIED
-                        && archivedRows(covered).equals(archivedRows(kept))
-                        && Multisets.containsOccurrences(
-                                archivedRows(kept), HashMultiset.create(rowsOf(covered.source())))
-                        && Stream.concat(covered.source().stream(), covered.archive().stream())
-                                .allMatch(file -> file.rows != null),
-                RIGHT,
-                "%s",
-                decision);
-        events.note("decided a top-up", decision.shard());
+    /**
+     * Whether the source has gained only rows outside the range, and the archive has exactly the released rows. No other top-up
+     * can be right here, since no late row comes to both sides beside a half-deleted source.
+     */
+    private boolean isEmptyTopUp(int shard, List<Version> source, List<Version> archive) {
+        Covered kept = released(shard);
+        Multiset<SimulationFiles.Row> archived = rowsIn(shard, archive);
+        return kept != null
+                && archived.equals(rowsIn(shard, kept.archive()))
+                && Multisets.containsOccurrences(archived, HashMultiset.create(rowsOf(source)))
+                && Stream.concat(source.stream(), archive.stream()).allMatch(file -> file.rows != null);
     }
 
-    private Multiset<SimulationFiles.Row> archivedRows(Covered covered) {
-        return rowsOf(covered.archive()).stream()
-                .filter(row -> row.workspace() % files.shards == covered.shard())
+    private Multiset<SimulationFiles.Row> rowsIn(int shard, List<Version> archive) {
+        return rowsOf(archive).stream()
+                .filter(row -> row.workspace() % files.shards == shard)
                 .collect(Collectors.toCollection(HashMultiset::create));
     }
 
