@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import shardproof.certificate.ActRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 
@@ -294,7 +295,32 @@ class OutdatedRowsTest extends OnErasures {
         assertThat(auditor.findings(auditor.bundle())).isEqualTo(PASSED);
     }
 
-    private void check() throws IOException {
+    @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void anErasureStaysOpenWithAnEarlierOneThatHasTakenItsRows(boolean withdrawn) throws Exception {
+releaseAll();
+ActRecord first = erase(matching("body", "body 0/1", "body 3/1"));
+site.write(archive(3), Row.range(3, 2, 3));
+erase(tenants(3));
+site.delete(archive(3));
+passes(1, 0);
+
+if (withdrawn) {
+recorded(withdraw(first));
+fails();
+site.write(archive(3), Row.range(3, 1, 1));
+passes(1);
+site.delete(archive(3));
+} else {
+site.write(archive(0), Row.range(0, 2, 3));
+}
+
+passes();
+site.write(archive(3), Row.range(3, 1, 1));
+fails();
+}
+
+private void check() throws IOException {
         site.verify(0);
         assertThat(site.check(0, null).refusal()).isNull();
         site.delete("source/shard=0");

@@ -88,7 +88,10 @@ final class RandomOperatorActs {
             var erasure = new Erasure(act.get().id(), choice, names);
             erasure.overlapped = !others.isEmpty();
             erasure.lingers = covered.stream().anyMatch(each -> hasUnowed(each, choice));
-            requireCount(act.get(), choice, covered, others);
+            if (others.stream().anyMatch(other -> !other.begunIn.isEmpty())) {
+others.stream().filter(other -> !other.choice.redacts() && other.choice.mayOverlap(choice)).forEach(other -> erasure.waitsFor.add(other.id));
+}
+requireCount(act.get(), choice, covered, others);
             names.forEach(oracle::overlap);
             oracle.erasures.add(erasure);
         }

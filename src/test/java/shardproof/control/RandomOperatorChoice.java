@@ -24,7 +24,11 @@ record RandomOperatorChoice(@Nullable Integer tenant, boolean onlyOld, boolean r
         return (tenant == null || tenant == row.tenant()) && (!onlyOld || row.isOld());
     }
 
-    boolean changes(Item row) {
+    boolean mayOverlap(RandomOperatorChoice other) {
+return tenant == null || other.tenant == null || tenant.equals(other.tenant);
+}
+
+boolean changes(Item row) {
         return selects(row) && !(redacts && row.redacted());
     }
 

@@ -134,7 +134,12 @@ final class RandomOperatorDebt {
         forbidden = Sets.difference(forbidden, required).immutableCopy();
     }
 
-    void know(Set<Item> rows) {
+    /** Whether a closed erasure has selected one of these late rows, so that the gate may refuse their export. */
+boolean hasErased(Set<Item> late) {
+return !Collections.disjoint(late, erasedLate);
+}
+
+void know(Set<Item> rows) {
         known = Sets.union(known, rows).immutableCopy();
     }
 

@@ -42,7 +42,10 @@ final class RandomOperatorOracle {
         /** The shards from which some of its rows have gone. */
         final Set<Integer> begunIn = new TreeSet<>();
 
-        /** Whether it selected rows that nobody owed, so that it may stay open. */
+        /** The earlier erasures that may have taken some of its rows, and with which it may stay open. */
+final Set<String> waitsFor = new TreeSet<>();
+
+/** Whether it selected rows that nobody owed, so that it may stay open. */
         boolean lingers;
 
         /** Whether the work store may lack the selected values. */
@@ -63,7 +66,8 @@ final class RandomOperatorOracle {
             copy.clearedFor.addAll(clearedFor);
             copy.finishedFor.addAll(finishedFor);
             copy.begunIn.addAll(begunIn);
-            copy.lingers = lingers;
+            copy.waitsFor.addAll(waitsFor);
+copy.lingers = lingers;
             copy.valuesLost = valuesLost;
             copy.overlapped = overlapped;
             return copy;

@@ -1,5 +1,8 @@
 package shardproof.control.erase;
 
+import shardproof.rules.custody.Provable;
+import shardproof.reconcile.Digest;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
@@ -94,13 +97,16 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                 .offLoop(() -> new ErasureLog(scanned.session())
                         .read(open)
                         .map(other -> new Relation(
-                                other.appliesTo(job) && selectAlike(own, other.in(job)),
+                                other.appliesTo(job) && selectAlike(own, other.in(job)), ErasureRule.mayOverlap(own, other.in(job)),
                                 ErasureRule.clash(own, open.id(), other.in(job)))))
                 .thenCompose(found -> {
                     if (found.isEmpty()) {
                         return noteLost(open);
                     }
                     Relation relation = found.get();
+if (relation.overlaps() && !open.redacts()) {
+total.overlapping.add(open.id());
+}
                     if (relation.same()
                             && job.name().equals(selector.named().getFirst())
                             && scanned.open().custody().erasure(open.id()) != null) {
@@ -129,7 +135,7 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                 && one.settings().equals(other.settings());
     }
 
-    private record Relation(boolean same, @Nullable Refusal clash) {}
+    private record Relation(boolean same, boolean overlaps, @Nullable Refusal clash) {}
 
     /** Looks for the {@code sought} obligations, and refuses if one that is {@code expected} here is not found. */
     private CompletableFuture<Void> subtract(
@@ -144,7 +150,7 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                                 custody,
                                 found.unproved().stream().filter(expected).toList())
                         .thenAccept(this::refuse)
-                        .thenCompose(judged -> rows.subtract(found.records(), stored))
+                        .thenAcceptBoth(rows.pending(), (_, pending) -> found.records().forEach(each -> noteBegun(each.record(), pending))).thenCompose(judged -> rows.subtract(found.records(), stored))
                         .thenAccept(changed -> {
                             Job job = scanned.job().job();
                             total.owed.add(
@@ -185,7 +191,15 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                                 .thenApply(ErasedRows.Found::unproved));
     }
 
-    private void refuse(List<Obligation> unproved) {
+    private void noteBegun(Provable record, SelectedSums pending) {
+Remainder resting = Remainder.of(record);
+Digest taken = requireNonNull(resting.takenBy(resting.taken().keySet()));
+if (pending.changeOf(record.shard()).taken().count() < taken.count()) {
+total.begun.addAll(resting.erasures());
+}
+}
+
+private void refuse(List<Obligation> unproved) {
         unproved.stream()
                 .max(Comparator.comparing(Obligation::kind))
                 .map(ErasureRule::unproved)

@@ -297,7 +297,7 @@ public record Erasing(
                                         job,
                                         session.state().home(null),
                                         requireNonNull(request.selection()),
-                                        total.hasUnowedRows())
+                                        total.hasUnowedRows()).waitingFor(Sets.intersection(total.overlapping, total.begun))
                                 .withTwins(repeats.twins(
                                         total, !request.selection().set().isEmpty())),
                 List.copyOf(Sets.union(Set.of(job), total.sharers)),

@@ -1,5 +1,8 @@
 package shardproof.control.erase;
 
+import com.google.common.collect.Sets;
+import java.util.HashSet;
+import java.util.Collections;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
@@ -75,7 +78,14 @@ record ErasureLog(Session session) {
                     new TreeSet<>(Maps.filterValues(finished, is -> is).keySet());
             copiesOf(_ -> true).filter(each -> !each.finished()).forEach(each -> closing.remove(each.id()));
             copiesOf(_ -> true).filter(this::awaitsRestore).forEach(each -> closing.remove(each.id()));
-            return close(List.copyOf(closing));
+            Set<String> staying = new HashSet<>();
+// Each job lists its erasures oldest first, so one that waits comes after those that it waits for.
+copiesOf(_ -> true).forEach(each -> {
+if (!closing.contains(each.id()) || !Collections.disjoint(each.waitsFor(), staying)) {
+staying.add(each.id());
+}
+});
+return close(List.copyOf(Sets.difference(closing, staying)));
         });
     }
 

@@ -36,7 +36,13 @@ final class Subtraction {
     /** The ids of the open erasures whose lost selectors this one replaces. */
     final Set<String> again = new TreeSet<>();
 
-    /** How many rows it has yet to change in the files of each job. */
+    /** The ids of the open deletions that may select one of its rows. */
+final Set<String> overlapping = new TreeSet<>();
+
+/** The ids of the open erasures in the shards from which selected rows have gone. */
+final Set<String> begun = new TreeSet<>();
+
+/** How many rows it has yet to change in the files of each job. */
     final List<SelectedCount.Part> left = new ArrayList<>();
 
     /** How many owed rows of each job it changes. */

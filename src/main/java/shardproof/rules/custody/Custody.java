@@ -691,7 +691,7 @@ public final class Custody {
     }
 
     private Custody withdrawing(String erasure) {
-        return ending(erasure, RemainderRule.afterWithdrawing(this, erasure));
+        return ending(erasure, RemainderRule.afterWithdrawing(this, erasure)).replacingErasures(each -> each.afterWithdrawalOf(erasure));
     }
 
     private Custody ending(String erasure, List<Heir> heirs) {
@@ -700,7 +700,7 @@ public final class Custody {
                 .pruned();
     }
 
-    boolean hasWithdrawn(String erasure) {
+    public boolean hasWithdrawn(String erasure) {
         return stored.acts.stream()
                 .anyMatch(act ->
                         act.type() == Act.Type.WITHDRAW && act.obligations().contains(erasure));

@@ -26,6 +26,8 @@ import shardproof.task.StoredSelector;
  *     the selector is lost, it then stays open until it has been announced again.
  * @param twins the ids of the erasures that may have the same selection, since one of the two came when the other's selector was lost.
  *     One of 0.7.0 names none, since it cannot recognise its repeat, and so may be the twin of any later one.
+ * @param waitsFor the ids of earlier erasures that may have taken some of its rows before it was announced. Their withdrawal would
+ *     make those owed again, so it does not close before them.
  */
 public record Erasure(
         StoredSelector selector,
@@ -37,8 +39,9 @@ public record Erasure(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> outdates,
         @Nullable Integer checkByte,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean needsSelector,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> twins) {
-    public Erasure {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> twins, @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> waitsFor) {
+public Erasure {
+waitsFor = ImmutableSortedSet.copyOf(requireNonNullElse(waitsFor, Set.<String>of()));
         twins = ImmutableSortedSet.copyOf(requireNonNullElse(twins, Set.<String>of()));
         verifiedBefore = ImmutableSortedMap.copyOf(verifiedBefore);
         outdates = ImmutableSortedSet.copyOf(requireNonNullElse(outdates, Set.<String>of()));
@@ -55,8 +58,7 @@ public record Erasure(
                 false,
                 Set.of(),
                 rows.checkByte(),
-                unowed,
-                Set.of());
+                unowed, Set.of(), Set.of());
     }
 
     /** That of its act. */
@@ -66,12 +68,12 @@ public record Erasure(
 
     /** The copy that a further job keeps. */
     public Erasure with(Map<Integer, Long> verified) {
-        return new Erasure(selector, job, archive, redacts, verified, false, Set.of(), checkByte, needsSelector, twins);
+        return new Erasure(selector, job, archive, redacts, verified, false, Set.of(), checkByte, needsSelector, twins, waitsFor);
     }
 
     public Erasure withFinished(boolean now, Set<String> outdated) {
         return new Erasure(
-                selector, job, archive, redacts, verifiedBefore, now, outdated, checkByte, needsSelector, twins);
+                selector, job, archive, redacts, verifiedBefore, now, outdated, checkByte, needsSelector, twins, waitsFor);
     }
 
     public Erasure withTwins(Set<String> more) {
@@ -85,12 +87,21 @@ public record Erasure(
                 outdates,
                 checkByte,
                 needsSelector,
-                Sets.union(twins, more));
+                Sets.union(twins, more), waitsFor);
     }
 
-    /** Once a later erasure of the same rows answers for them. */
+    public Erasure waitingFor(Set<String> earlier) {
+return new Erasure(selector, job, archive, redacts, verifiedBefore, finished, outdates, checkByte, needsSelector, twins, earlier);
+}
+
+/** Rows that it selects may now be put back. */
+Erasure afterWithdrawalOf(String other) {
+return waitsFor.contains(other) ? withFinished(false, Set.of()) : this;
+}
+
+/** Once a later erasure of the same rows answers for them. */
     public Erasure announcedAgain() {
-        return new Erasure(selector, job, archive, redacts, verifiedBefore, finished, outdates, null, false, twins);
+        return new Erasure(selector, job, archive, redacts, verifiedBefore, finished, outdates, null, false, twins, waitsFor);
     }
 
     /** Once another act has made remainders without its selector. It does not wait for a repeat that it could not recognise. */
@@ -105,6 +116,6 @@ public record Erasure(
                 outdates,
                 checkByte,
                 checkByte != null,
-                twins);
+                twins, waitsFor);
     }
 }
