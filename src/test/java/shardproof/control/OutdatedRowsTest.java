@@ -320,6 +320,38 @@ site.write(archive(3), Row.range(3, 1, 1));
 fails();
 }
 
+@Test
+void aTopUpWithoutAnOwedColumnDoesNotProveIt() throws Exception {
+check();
+writeLate(0, 4);
+String narrower = Site.JOB.replace(", body: string", "").replace("  path:", "  uncompared: [body]\n  path:");
+assertThat(Site.verdicts(site.verifyAs(narrower)).getFirst()).isEqualTo(Verdict.VERIFIED);
+passes();
+
+site.write(archive(3), Lists.transform(Row.all(3), row -> row.withBody(null)));
+
+fails();
+}
+
+@Test
+void lateRowsBesideAnAcceptanceExcuseNoRowOfAWithdrawnErasure() throws Exception {
+releaseAll();
+passes();
+ActRecord mistake = erase(tenants(3, 1));
+site.delete(archive(3));
+for (int id = 1; id <= 4; id++) {
+writeLate(6, id);
+}
+writeLate(0, 4);
+assertThat(Site.verdicts(site.verify()).getFirst()).isEqualTo(Verdict.VERIFIED);
+gone(0);
+passes(3);
+
+recorded(withdraw(mistake));
+
+fails();
+}
+
 private void check() throws IOException {
         site.verify(0);
         assertThat(site.check(0, null).refusal()).isNull();

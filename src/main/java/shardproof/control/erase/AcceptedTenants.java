@@ -65,7 +65,7 @@ final class AcceptedTenants {
         return change(now.left(), record -> isUpToDate(record, pending))
                 .thenCompose(closest -> closest.isEmpty()
                         ? completedFuture(false)
-                        : owedPartOf(closest.get(), now)
+                        : owedPartOf(closest.get(), now, pending)
                                 .thenCompose(left -> unerased(left, now)
                                         .thenCompose(
                                                 stored -> take(closest.get(), left, stored.orElse(null), now, pending)))
@@ -78,14 +78,14 @@ final class AcceptedTenants {
     }
 
     /** The closest tally may count late rows that nobody owes yet. */
-    private CompletableFuture<Changed> owedPartOf(Changed closest, Now now) {
+    private CompletableFuture<Changed> owedPartOf(Changed closest, Now now, SelectedSums pending) {
         List<Provable> own = ProofRule.ownLine(custody, owed);
         Set<String> erasures = Remainder.of(closest.record()).erasures();
         return own.contains(closest.record())
                 ? completedFuture(closest)
                 : change(
                                 now.left(),
-                                record -> own.contains(record)
+                                record -> own.contains(record) && isUpToDate(record, pending)
                                         && Remainder.of(record).erasures().containsAll(erasures))
                         .thenApply(found -> found.orElse(closest));
     }
@@ -136,9 +136,9 @@ final class AcceptedTenants {
                 total.tallies.put(made.stored().rowsId(), stored.tally());
             }
             total.tallies.put(accepted.admit(made.left(), closest.rows()).rowsId(), closest.tally());
-            return keepVerified(made.left(), left, pending)
+            return keepVerified(made.left(), left, pending, custody.lineage(owed))
                     .thenCompose(done ->
-                            stored == null ? Futures.done() : keepVerified(made.stored(), stored, SelectedSums.NONE));
+                            stored == null ? Futures.done() : keepVerified(made.stored(), stored, SelectedSums.NONE, scanned.open().lineageBefore(stored.record())));
         });
     }
 
@@ -167,15 +167,19 @@ final class AcceptedTenants {
                                         : all));
     }
 
-    /** A verdict has no tally before an audit, but the archive's digest shows whether just its late rows lie beside the accepted ones. */
-    private CompletableFuture<Void> keepVerified(Heir made, Changed from, SelectedSums pending) {
+    /**
+ * A verdict may have no tally, but the archive's digest shows whether just its late rows lie beside the accepted ones.
+ *
+ * @param holding records that have all rows of {@code from}, but for those that are {@code pending}
+ */
+private CompletableFuture<Void> keepVerified(Heir made, Changed from, SelectedSums pending, List<Provable> holding) {
         if (!named.terms().equals(scanned.job().terms())) {
             return Futures.done();
         }
         return scanned.rowsOf(owed.shard(), pending).thenAccept(rows -> {
             Digest unchanged =
                     rows.minus(from.rows()).plus(requireNonNull(from.record().digest()));
-            if (custody.lineage(owed).stream()
+            if (holding.stream()
                             .filter(record -> rows.equals(record.digest()) || unchanged.equals(record.digest()))
                             .anyMatch(new SurplusRule(custody)::admits)
                     && rows.count() > made.digest().count()) {

@@ -216,11 +216,11 @@ public final class HeirSearch {
         return custody.lineage(custody.open(shard)).stream().filter(record -> isBase(record, stored));
     }
 
-    /** Only a restore brings a release whose terms the job's do not include. */
+    /** Only a restore brings a release whose terms the job's do not include. An acceptance may have a column that the job has dropped since. */
     private CompletableFuture<Found> withOutlyingReleases(Found found, ArchiveProofs others) {
         OwedRows rows = found.rows();
         Obligation lost = rows.lostRelease();
-        if (lost == null || isWithin(lost)) {
+        if (lost == null || (isWithin(lost) && custody.lineage(lost).stream().allMatch(record -> ProofRule.compares(job, record)))) {
             return CompletableFuture.completedFuture(found);
         }
         return others.search(List.of(rows.shard())).thenApply(searched -> {
@@ -238,7 +238,7 @@ public final class HeirSearch {
     private boolean isBase(Provable record, @Nullable TopUp topUp) {
         return topUp != null
                 && (ProofRule.gives(record, state.terms(), state.context().hashKey(), topUp.base())
-                        || (topUp.holds() != null && topUp.holds().equals(record.digest())));
+                        || (topUp.holds() != null && topUp.holds().equals(record.digest()) && ProofRule.compares(job, record)));
     }
 
     /** The files' fingerprints tell that much even if the release's manifest is lost. */
