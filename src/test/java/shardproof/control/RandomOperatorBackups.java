@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import shardproof.rules.custody.Obligation;
 import static shardproof.control.RandomOperatorArchive.SHARDS;
 import static shardproof.control.RandomOperatorModel.require;
 import static shardproof.control.RandomOperatorSite.passes;
@@ -99,6 +100,11 @@ final class RandomOperatorBackups implements AutoCloseable {
                 return;
             }
             require(restore(saved.getLast(), job.name(), fork) != null, FORK, "restore exits with 0");
+// The blank of a shard without a release would fail every audit by itself.
+Obligation blank = fork.service.custody(job.name()).blank(shard);
+if (blank != null) {
+var _ = fork.ask(new Request.Withdraw(null, List.of(), List.of(blank.id()), "restored", false));
+}
             List<RandomOperatorChoice> both = Stream.concat(
                             site.oracle.selected(job.name()).stream(), Stream.of(choice))
                     .toList();
@@ -112,10 +118,7 @@ final class RandomOperatorBackups implements AutoCloseable {
             }
             var accepted =
                     fork.ask(new Request.Erase(job.job(), "forked", null, true, List.of(shard), false, Map.of()));
-            // A restore leaves a shard without a release unaccounted for.
-            require(
-                    passes(fork.auditUnchecked(job), shard)
-                            || !site.oracle.debts(job.name()).get(shard).released,
+            require(passes(fork.auditUnchecked(job), shard),
                     RandomOperatorSite.SOUND_AUDIT,
                     "after %s",
                     accepted);
