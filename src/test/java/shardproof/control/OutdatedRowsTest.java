@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import shardproof.certificate.ActRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.certificate.ActRecord;
 import shardproof.common.Code;
 import shardproof.common.KnownBug;
 import shardproof.reconcile.Verdict;
@@ -296,63 +296,79 @@ class OutdatedRowsTest extends OnErasures {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void anErasureStaysOpenWithAnEarlierOneThatHasTakenItsRows(boolean withdrawn) throws Exception {
-releaseAll();
-ActRecord first = erase(matching("body", "body 0/1", "body 3/1"));
-site.write(archive(3), Row.range(3, 2, 3));
-erase(tenants(3));
-site.delete(archive(3));
-passes(1, 0);
+    @ValueSource(booleans = {false, true})
+    void anErasureStaysOpenWithAnEarlierOneThatHasTakenItsRows(boolean withdrawn) throws Exception {
+        releaseAll();
+        ActRecord first = erase(matching("body", "body 0/1", "body 3/1"));
+        site.write(archive(3), Row.range(3, 2, 3));
+        erase(tenants(3));
+        site.delete(archive(3));
+        passes(1, 0);
 
-if (withdrawn) {
-recorded(withdraw(first));
-fails();
-site.write(archive(3), Row.range(3, 1, 1));
-passes(1);
-site.delete(archive(3));
-} else {
-site.write(archive(0), Row.range(0, 2, 3));
-}
+        if (withdrawn) {
+            recorded(withdraw(first));
+            fails();
+            site.write(archive(3), Row.range(3, 1, 1));
+            passes(1);
+            site.delete(archive(3));
+        } else {
+            site.write(archive(0), Row.range(0, 2, 3));
+        }
 
-passes();
-site.write(archive(3), Row.range(3, 1, 1));
-fails();
-}
+        passes();
+        site.write(archive(3), Row.range(3, 1, 1));
+        fails();
+    }
 
-@Test
-void aTopUpWithoutAnOwedColumnDoesNotProveIt() throws Exception {
-check();
-writeLate(0, 4);
-String narrower = Site.JOB.replace(", body: string", "").replace("  path:", "  uncompared: [body]\n  path:");
-assertThat(Site.verdicts(site.verifyAs(narrower)).getFirst()).isEqualTo(Verdict.VERIFIED);
-passes();
+    @Test
+    void aTopUpWithoutAnOwedColumnDoesNotProveIt() throws Exception {
+        check();
+        writeLate(0, 4);
+        String narrower = Site.JOB.replace(", body: string", "").replace("  path:", "  uncompared: [body]\n  path:");
+        assertThat(Site.verdicts(site.verifyAs(narrower)).getFirst()).isEqualTo(Verdict.VERIFIED);
+        passes();
 
-site.write(archive(3), Lists.transform(Row.all(3), row -> row.withBody(null)));
+        site.write(archive(3), Lists.transform(Row.all(3), row -> row.withBody(null)));
 
-fails();
-}
+        fails();
+    }
 
-@Test
-void lateRowsBesideAnAcceptanceExcuseNoRowOfAWithdrawnErasure() throws Exception {
-releaseAll();
-passes();
-ActRecord mistake = erase(tenants(3, 1));
-site.delete(archive(3));
-for (int id = 1; id <= 4; id++) {
-writeLate(6, id);
-}
-writeLate(0, 4);
-assertThat(Site.verdicts(site.verify()).getFirst()).isEqualTo(Verdict.VERIFIED);
-gone(0);
-passes(3);
+    @Test
+    void lateRowsBesideAnAcceptanceExcuseNoRowOfAWithdrawnErasure() throws Exception {
+        releaseAll();
+        passes();
+        ActRecord mistake = erase(tenants(3, 1));
+        site.delete(archive(3));
+        for (int id = 1; id <= 4; id++) {
+            writeLate(6, id);
+        }
+        writeLate(0, 4);
+        assertThat(Site.verdicts(site.verify()).getFirst()).isEqualTo(Verdict.VERIFIED);
+        gone(0);
+        passes(3);
 
-recorded(withdraw(mistake));
+        recorded(withdraw(mistake));
 
-fails();
-}
+        fails();
+    }
 
-private void check() throws IOException {
+    @Test
+    void aKeptSourceWithALateRowProvesNoAcceptedRow() throws Exception {
+        site.verifyAndRelease();
+        site.write(archive(3) + "-restored", Row.range(3, 8, 9));
+        accept(false);
+        site.delete(archive(3) + "-restored");
+        writeLate(0, 4);
+
+        assertThat(Site.verdicts(site.verify()).getFirst()).isNotEqualTo(Verdict.VERIFIED);
+        fails();
+
+        site.write(archive(3) + "-restored", Row.range(3, 8, 9));
+        assertThat(Site.verdicts(site.verify()).getFirst()).isEqualTo(Verdict.VERIFIED);
+        passes();
+    }
+
+    private void check() throws IOException {
         site.verify(0);
         assertThat(site.check(0, null).refusal()).isNull();
         site.delete("source/shard=0");

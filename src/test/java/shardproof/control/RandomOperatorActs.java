@@ -89,9 +89,11 @@ final class RandomOperatorActs {
             erasure.overlapped = !others.isEmpty();
             erasure.lingers = covered.stream().anyMatch(each -> hasUnowed(each, choice));
             if (others.stream().anyMatch(other -> !other.begunIn.isEmpty())) {
-others.stream().filter(other -> !other.choice.redacts() && other.choice.mayOverlap(choice)).forEach(other -> erasure.waitsFor.add(other.id));
-}
-requireCount(act.get(), choice, covered, others);
+                others.stream()
+                        .filter(other -> !other.choice.redacts() && other.choice.mayOverlap(choice))
+                        .forEach(other -> erasure.waitsFor.add(other.id));
+            }
+            requireCount(act.get(), choice, covered, others);
             names.forEach(oracle::overlap);
             oracle.erasures.add(erasure);
         }

@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import shardproof.rules.custody.Obligation;
 import static shardproof.control.RandomOperatorArchive.SHARDS;
 import static shardproof.control.RandomOperatorModel.require;
 import static shardproof.control.RandomOperatorSite.passes;
@@ -20,6 +19,7 @@ import shardproof.common.TemporaryFolder;
 import shardproof.control.RandomOperatorArchive.Item;
 import shardproof.control.export.JobExport;
 import shardproof.evidence.Bundle;
+import shardproof.rules.custody.Obligation;
 
 /** Rolls the ledger of a {@link RandomOperatorSite} back, and restores bundles. With the latest of each job, all is owed as before. */
 final class RandomOperatorBackups implements AutoCloseable {
@@ -100,11 +100,11 @@ final class RandomOperatorBackups implements AutoCloseable {
                 return;
             }
             require(restore(saved.getLast(), job.name(), fork) != null, FORK, "restore exits with 0");
-// The blank of a shard without a release would fail every audit by itself.
-Obligation blank = fork.service.custody(job.name()).blank(shard);
-if (blank != null) {
-var _ = fork.ask(new Request.Withdraw(null, List.of(), List.of(blank.id()), "restored", false));
-}
+            // The blank of a shard without a release would fail every audit by itself.
+            Obligation blank = fork.service.custody(job.name()).blank(shard);
+            if (blank != null) {
+                var _ = fork.ask(new Request.Withdraw(null, List.of(), List.of(blank.id()), "restored", false));
+            }
             List<RandomOperatorChoice> both = Stream.concat(
                             site.oracle.selected(job.name()).stream(), Stream.of(choice))
                     .toList();
@@ -118,10 +118,7 @@ var _ = fork.ask(new Request.Withdraw(null, List.of(), List.of(blank.id()), "res
             }
             var accepted =
                     fork.ask(new Request.Erase(job.job(), "forked", null, true, List.of(shard), false, Map.of()));
-            require(passes(fork.auditUnchecked(job), shard),
-                    RandomOperatorSite.SOUND_AUDIT,
-                    "after %s",
-                    accepted);
+            require(passes(fork.auditUnchecked(job), shard), RandomOperatorSite.SOUND_AUDIT, "after %s", accepted);
             site.log.accept("forked");
         }
     }

@@ -25,10 +25,10 @@ record RandomOperatorChoice(@Nullable Integer tenant, boolean onlyOld, boolean r
     }
 
     boolean mayOverlap(RandomOperatorChoice other) {
-return tenant == null || other.tenant == null || tenant.equals(other.tenant);
-}
+        return tenant == null || other.tenant == null || tenant.equals(other.tenant);
+    }
 
-boolean changes(Item row) {
+    boolean changes(Item row) {
         return selects(row) && !(redacts && row.redacted());
     }
 

@@ -135,11 +135,11 @@ final class RandomOperatorDebt {
     }
 
     /** Whether a closed erasure has selected one of these late rows, so that the gate may refuse their export. */
-boolean hasErased(Set<Item> late) {
-return !Collections.disjoint(late, erasedLate);
-}
+    boolean hasErased(Set<Item> late) {
+        return !Collections.disjoint(late, erasedLate);
+    }
 
-void know(Set<Item> rows) {
+    void know(Set<Item> rows) {
         known = Sets.union(known, rows).immutableCopy();
     }
 

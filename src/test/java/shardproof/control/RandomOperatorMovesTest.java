@@ -152,36 +152,39 @@ class RandomOperatorMovesTest {
     }
 
     @Test
-    
     void aRedactionOutlastsAWithdrawnDeletion() {
         assertThat(failure("START 2 61, ERASE 0 97, ERASE 0 59, WITHDRAW 8 34")).isNull();
     }
 
     @Test
-@KnownBug("rows that were owed under an added column are not found once it is dropped and the archive has other names")
-void aDroppedColumnOutlastsARenaming() {
-assertThat(failure("DEFAULT 8 96, TOP_UP 0 103, DEFAULT 0 107, REWRITE 0 29")).isNull();
-}
+    @KnownBug(
+            "rows that were owed under an added column are not found once it is dropped and the archive has other names")
+    void aDroppedColumnOutlastsARenaming() {
+        assertThat(failure("DEFAULT 8 96, TOP_UP 0 103, DEFAULT 0 107, REWRITE 0 29"))
+                .isNull();
+    }
 
-@Test
-@KnownBug("a withdrawal adds a checked late row back twice if its source was kept")
-void aCheckedLateRowIsAddedBackOnce() {
-assertThat(failure("TOP_UP 2 17, GATE 2 8, ERASE 10 18, TOP_UP 0 79, WITHDRAW 0 49")).isNull();
-}
+    @Test
+    @KnownBug("a withdrawal adds a checked late row back twice if its source was kept")
+    void aCheckedLateRowIsAddedBackOnce() {
+        assertThat(failure("TOP_UP 2 17, GATE 2 8, ERASE 10 18, TOP_UP 0 79, WITHDRAW 0 49"))
+                .isNull();
+    }
 
-@Test
-@KnownBug("after a migration, only a run of the new job closes the second of two erasures")
-void aMigratedJobClosesItsErasure() {
-assertThat(failure("ERASE 0 36, ERASE 6 13, MIGRATE 0 33")).isNull();
-}
+    @Test
+    @KnownBug("after a migration, only a run of the new job closes the second of two erasures")
+    void aMigratedJobClosesItsErasure() {
+        assertThat(failure("ERASE 0 36, ERASE 6 13, MIGRATE 0 33")).isNull();
+    }
 
-@Test
-@KnownBug("an erasure after an acceptance makes the verified late rows of other tenants owed")
-void anErasureAfterAnAcceptanceOwesNoLateRow() {
-assertThat(failure("ACCEPT 2 33, LOOK 1 101, TOP_UP 0 58, MEND 2 88, ERASE 2 72")).isNull();
-}
+    @Test
+    @KnownBug("an erasure after an acceptance makes the verified late rows of other tenants owed")
+    void anErasureAfterAnAcceptanceOwesNoLateRow() {
+        assertThat(failure("ACCEPT 2 33, LOOK 1 101, TOP_UP 0 58, MEND 2 88, ERASE 2 72"))
+                .isNull();
+    }
 
-/** Prints all that happens in the steps that a failure names. */
+    /** Prints all that happens in the steps that a failure names. */
     @Test
     @EnabledIfSystemProperty(named = "operator.steps", matches = ".+")
     void replay() {

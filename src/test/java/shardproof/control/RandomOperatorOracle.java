@@ -43,9 +43,9 @@ final class RandomOperatorOracle {
         final Set<Integer> begunIn = new TreeSet<>();
 
         /** The earlier erasures that may have taken some of its rows, and with which it may stay open. */
-final Set<String> waitsFor = new TreeSet<>();
+        final Set<String> waitsFor = new TreeSet<>();
 
-/** Whether it selected rows that nobody owed, so that it may stay open. */
+        /** Whether it selected rows that nobody owed, so that it may stay open. */
         boolean lingers;
 
         /** Whether the work store may lack the selected values. */
@@ -67,7 +67,7 @@ final Set<String> waitsFor = new TreeSet<>();
             copy.finishedFor.addAll(finishedFor);
             copy.begunIn.addAll(begunIn);
             copy.waitsFor.addAll(waitsFor);
-copy.lingers = lingers;
+            copy.lingers = lingers;
             copy.valuesLost = valuesLost;
             copy.overlapped = overlapped;
             return copy;

@@ -216,7 +216,9 @@ final class RandomOperatorSite implements AutoCloseable {
         if (!gateUnchecked(job, shard, kind)) {
             // The gate also looks at the homes of all that is owed for longer, or with more columns.
             require(
-                    !sound || debt.hasErased(waiting(job, shard)) || jobs.keySet().stream().anyMatch(oracle::excuses)
+                    !sound
+                            || debt.hasErased(waiting(job, shard))
+                            || jobs.keySet().stream().anyMatch(oracle::excuses)
                             || !jobs.values().stream().allMatch(other -> keepsAllOf(job, other)),
                     SOUND_GATE,
                     "%s",
@@ -326,7 +328,10 @@ final class RandomOperatorSite implements AutoCloseable {
             erasure.finishedFor.add(job.name());
         }
         require(
-                !erasure.finishedFor.containsAll(erasure.openFor) || oracle.open().stream().anyMatch(other -> erasure.waitsFor.contains(other.id)) || erasure.lingers || erasure.valuesLost,
+                !erasure.finishedFor.containsAll(erasure.openFor)
+                        || oracle.open().stream().anyMatch(other -> erasure.waitsFor.contains(other.id))
+                        || erasure.lingers
+                        || erasure.valuesLost,
                 CLOSURE,
                 "%s stays open",
                 erasure.id);

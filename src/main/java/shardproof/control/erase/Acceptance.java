@@ -232,7 +232,9 @@ final class Acceptance {
 
     /** Oldest first. Further rows fail no obligation, and go to the shard's last one and to its last release, which outlasts a withdrawal. */
     private Stream<Obligation> failed(OwedRows found) {
-        List<Obligation> staying = found.open().stream().filter(owed -> moved.stays(owed) && ProofRule.compares(job.job(), owed)).toList();
+        List<Obligation> staying = found.open().stream()
+                .filter(owed -> moved.stays(owed) && ProofRule.compares(job.job(), owed))
+                .toList();
         List<Obligation> last = found.archiveRows() == null
                         || (staying.isEmpty() ? !found.hasOtherRows() : hasJustTheRowsOf(staying.getLast(), found))
                 ? List.of()

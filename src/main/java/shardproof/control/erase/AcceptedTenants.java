@@ -85,7 +85,8 @@ final class AcceptedTenants {
                 ? completedFuture(closest)
                 : change(
                                 now.left(),
-                                record -> own.contains(record) && isUpToDate(record, pending)
+                                record -> own.contains(record)
+                                        && isUpToDate(record, pending)
                                         && Remainder.of(record).erasures().containsAll(erasures))
                         .thenApply(found -> found.orElse(closest));
     }
@@ -137,8 +138,13 @@ final class AcceptedTenants {
             }
             total.tallies.put(accepted.admit(made.left(), closest.rows()).rowsId(), closest.tally());
             return keepVerified(made.left(), left, pending, custody.lineage(owed))
-                    .thenCompose(done ->
-                            stored == null ? Futures.done() : keepVerified(made.stored(), stored, SelectedSums.NONE, scanned.open().lineageBefore(stored.record())));
+                    .thenCompose(done -> stored == null
+                            ? Futures.done()
+                            : keepVerified(
+                                    made.stored(),
+                                    stored,
+                                    SelectedSums.NONE,
+                                    scanned.open().lineageBefore(stored.record())));
         });
     }
 
@@ -168,11 +174,12 @@ final class AcceptedTenants {
     }
 
     /**
- * A verdict may have no tally, but the archive's digest shows whether just its late rows lie beside the accepted ones.
- *
- * @param holding records that have all rows of {@code from}, but for those that are {@code pending}
- */
-private CompletableFuture<Void> keepVerified(Heir made, Changed from, SelectedSums pending, List<Provable> holding) {
+     * A verdict may have no tally, but the archive's digest shows whether just its late rows lie beside the accepted ones.
+     *
+     * @param holding records that have all rows of {@code from}, but for those that are {@code pending}
+     */
+    private CompletableFuture<Void> keepVerified(
+            Heir made, Changed from, SelectedSums pending, List<Provable> holding) {
         if (!named.terms().equals(scanned.job().terms())) {
             return Futures.done();
         }

@@ -1,7 +1,5 @@
 package shardproof.control.erase;
 
-import shardproof.rules.custody.Provable;
-import shardproof.reconcile.Digest;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -21,6 +19,7 @@ import shardproof.job.Job;
 import shardproof.job.Selector;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
+import shardproof.reconcile.Digest;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.ErasureRule;
@@ -28,6 +27,7 @@ import shardproof.rules.custody.Home;
 import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
+import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.Remainder;
 import shardproof.task.SelectedSums;
 import shardproof.task.StoredSelector;
@@ -97,16 +97,17 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                 .offLoop(() -> new ErasureLog(scanned.session())
                         .read(open)
                         .map(other -> new Relation(
-                                other.appliesTo(job) && selectAlike(own, other.in(job)), ErasureRule.mayOverlap(own, other.in(job)),
+                                other.appliesTo(job) && selectAlike(own, other.in(job)),
+                                ErasureRule.mayOverlap(own, other.in(job)),
                                 ErasureRule.clash(own, open.id(), other.in(job)))))
                 .thenCompose(found -> {
                     if (found.isEmpty()) {
                         return noteLost(open);
                     }
                     Relation relation = found.get();
-if (relation.overlaps() && !open.redacts()) {
-total.overlapping.add(open.id());
-}
+                    if (relation.overlaps() && !open.redacts()) {
+                        total.overlapping.add(open.id());
+                    }
                     if (relation.same()
                             && job.name().equals(selector.named().getFirst())
                             && scanned.open().custody().erasure(open.id()) != null) {
@@ -135,7 +136,8 @@ total.overlapping.add(open.id());
                 && one.settings().equals(other.settings());
     }
 
-    private record Relation(boolean same, boolean overlaps, @Nullable Refusal clash) {}
+    private record Relation(
+            boolean same, boolean overlaps, @Nullable Refusal clash) {}
 
     /** Looks for the {@code sought} obligations, and refuses if one that is {@code expected} here is not found. */
     private CompletableFuture<Void> subtract(
@@ -150,7 +152,10 @@ total.overlapping.add(open.id());
                                 custody,
                                 found.unproved().stream().filter(expected).toList())
                         .thenAccept(this::refuse)
-                        .thenAcceptBoth(rows.pending(), (_, pending) -> found.records().forEach(each -> noteBegun(each.record(), pending))).thenCompose(judged -> rows.subtract(found.records(), stored))
+                        .thenAcceptBoth(
+                                rows.pending(),
+                                (_, pending) -> found.records().forEach(each -> noteBegun(each.record(), pending)))
+                        .thenCompose(judged -> rows.subtract(found.records(), stored))
                         .thenAccept(changed -> {
                             Job job = scanned.job().job();
                             total.owed.add(
@@ -192,14 +197,14 @@ total.overlapping.add(open.id());
     }
 
     private void noteBegun(Provable record, SelectedSums pending) {
-Remainder resting = Remainder.of(record);
-Digest taken = requireNonNull(resting.takenBy(resting.taken().keySet()));
-if (pending.changeOf(record.shard()).taken().count() < taken.count()) {
-total.begun.addAll(resting.erasures());
-}
-}
+        Remainder resting = Remainder.of(record);
+        Digest taken = requireNonNull(resting.takenBy(resting.taken().keySet()));
+        if (pending.changeOf(record.shard()).taken().count() < taken.count()) {
+            total.begun.addAll(resting.erasures());
+        }
+    }
 
-private void refuse(List<Obligation> unproved) {
+    private void refuse(List<Obligation> unproved) {
         unproved.stream()
                 .max(Comparator.comparing(Obligation::kind))
                 .map(ErasureRule::unproved)

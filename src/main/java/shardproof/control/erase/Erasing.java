@@ -290,14 +290,18 @@ public record Erasing(
         var command = new ErasureCommand.Subtract(
                 total.fence,
                 act,
-                stored == null || (total.left.isEmpty() && total.obligations.isEmpty())
+                stored == null
+                                || (total.left.isEmpty()
+                                        && total.obligations.isEmpty()
+                                        && total.waitsFor().isEmpty())
                         ? null
                         : Erasure.announced(
                                         stored,
                                         job,
                                         session.state().home(null),
                                         requireNonNull(request.selection()),
-                                        total.hasUnowedRows()).waitingFor(Sets.intersection(total.overlapping, total.begun))
+                                        total.hasUnowedRows())
+                                .waitingFor(total.waitsFor())
                                 .withTwins(repeats.twins(
                                         total, !request.selection().set().isEmpty())),
                 List.copyOf(Sets.union(Set.of(job), total.sharers)),

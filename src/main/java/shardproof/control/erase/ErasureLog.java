@@ -1,12 +1,12 @@
 package shardproof.control.erase;
 
-import com.google.common.collect.Sets;
-import java.util.HashSet;
-import java.util.Collections;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -79,13 +79,13 @@ record ErasureLog(Session session) {
             copiesOf(_ -> true).filter(each -> !each.finished()).forEach(each -> closing.remove(each.id()));
             copiesOf(_ -> true).filter(this::awaitsRestore).forEach(each -> closing.remove(each.id()));
             Set<String> staying = new HashSet<>();
-// Each job lists its erasures oldest first, so one that waits comes after those that it waits for.
-copiesOf(_ -> true).forEach(each -> {
-if (!closing.contains(each.id()) || !Collections.disjoint(each.waitsFor(), staying)) {
-staying.add(each.id());
-}
-});
-return close(List.copyOf(Sets.difference(closing, staying)));
+            // Each job lists its erasures oldest first, so one that waits comes after those that it waits for.
+            copiesOf(_ -> true).forEach(each -> {
+                if (!closing.contains(each.id()) || !Collections.disjoint(each.waitsFor(), staying)) {
+                    staying.add(each.id());
+                }
+            });
+            return close(List.copyOf(Sets.difference(closing, staying)));
         });
     }
 

@@ -170,8 +170,9 @@ public record ErasureUpkeep(ScannedArchive scanned, String caller) {
                         && pending.left().isEmpty()
                         && (erasure.checkByte() == null || showsEveryRow(open, found, id))
                 : !pending.left().containsKey(id);
-        boolean awaitsRows = !found.unproved().isEmpty() && erasure.waitsFor().stream().anyMatch(open.custody()::hasWithdrawn);
-return gone && !awaitsRows && lacksItsRows(open, found, id);
+        boolean awaitsRows =
+                !found.unproved().isEmpty() && erasure.waitsFor().stream().anyMatch(open.custody()::hasWithdrawn);
+        return gone && !awaitsRows && lacksItsRows(open, found, id);
     }
 
     /** A pick of some files or keys may just have left the selected rows out. */

@@ -1,5 +1,6 @@
 package shardproof.control.erase;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -37,12 +38,12 @@ final class Subtraction {
     final Set<String> again = new TreeSet<>();
 
     /** The ids of the open deletions that may select one of its rows. */
-final Set<String> overlapping = new TreeSet<>();
+    final Set<String> overlapping = new TreeSet<>();
 
-/** The ids of the open erasures in the shards from which selected rows have gone. */
-final Set<String> begun = new TreeSet<>();
+    /** The ids of the open erasures in the shards from which selected rows have gone. */
+    final Set<String> begun = new TreeSet<>();
 
-/** How many rows it has yet to change in the files of each job. */
+    /** How many rows it has yet to change in the files of each job. */
     final List<SelectedCount.Part> left = new ArrayList<>();
 
     /** How many owed rows of each job it changes. */
@@ -105,6 +106,11 @@ final Set<String> begun = new TreeSet<>();
                 .filter(id ->
                         ErasureRule.isOpenForAll(id, scanned.session().ledger.custodies()))
                 .forEach(id -> refusals.add(ErasureRule.withoutValues(id)));
+    }
+
+    /** See {@link Erasure#waitsFor}. */
+    Set<String> waitsFor() {
+        return Sets.intersection(overlapping, begun);
     }
 
     /** Whether it selects rows whose going no digest would show. */

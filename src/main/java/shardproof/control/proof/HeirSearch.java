@@ -220,7 +220,9 @@ public final class HeirSearch {
     private CompletableFuture<Found> withOutlyingReleases(Found found, ArchiveProofs others) {
         OwedRows rows = found.rows();
         Obligation lost = rows.lostRelease();
-        if (lost == null || (isWithin(lost) && custody.lineage(lost).stream().allMatch(record -> ProofRule.compares(job, record)))) {
+        if (lost == null
+                || (isWithin(lost)
+                        && custody.lineage(lost).stream().allMatch(record -> ProofRule.compares(job, record)))) {
             return CompletableFuture.completedFuture(found);
         }
         return others.search(List.of(rows.shard())).thenApply(searched -> {
@@ -238,7 +240,9 @@ public final class HeirSearch {
     private boolean isBase(Provable record, @Nullable TopUp topUp) {
         return topUp != null
                 && (ProofRule.gives(record, state.terms(), state.context().hashKey(), topUp.base())
-                        || (topUp.holds() != null && topUp.holds().equals(record.digest()) && ProofRule.compares(job, record)));
+                        || (topUp.holds() != null
+                                && topUp.holds().equals(record.digest())
+                                && ProofRule.compares(job, record)));
     }
 
     /** The files' fingerprints tell that much even if the release's manifest is lost. */

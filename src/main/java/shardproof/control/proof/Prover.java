@@ -330,7 +330,7 @@ final class Prover {
         Map<Search, Provable> tried = new LinkedHashMap<>();
         for (Search search : open()) {
             ProofRule.withFilesToTry(search.lineage).stream()
-                    .filter(eligible)
+                    .filter(eligible.and(accepted))
                     // Its last files may have held only a remainder that is gone since.
                     .filter(record ->
                             !files.areArchived() || !erasures.custody().isOutdated(record))

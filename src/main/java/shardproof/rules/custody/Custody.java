@@ -691,7 +691,8 @@ public final class Custody {
     }
 
     private Custody withdrawing(String erasure) {
-        return ending(erasure, RemainderRule.afterWithdrawing(this, erasure)).replacingErasures(each -> each.afterWithdrawalOf(erasure));
+        return ending(erasure, RemainderRule.afterWithdrawing(this, erasure))
+                .replacingErasures(each -> each.afterWithdrawalOf(erasure));
     }
 
     private Custody ending(String erasure, List<Heir> heirs) {

@@ -39,9 +39,10 @@ public record Erasure(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> outdates,
         @Nullable Integer checkByte,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean needsSelector,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> twins, @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> waitsFor) {
-public Erasure {
-waitsFor = ImmutableSortedSet.copyOf(requireNonNullElse(waitsFor, Set.<String>of()));
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> twins,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> waitsFor) {
+    public Erasure {
+        waitsFor = ImmutableSortedSet.copyOf(requireNonNullElse(waitsFor, Set.<String>of()));
         twins = ImmutableSortedSet.copyOf(requireNonNullElse(twins, Set.<String>of()));
         verifiedBefore = ImmutableSortedMap.copyOf(verifiedBefore);
         outdates = ImmutableSortedSet.copyOf(requireNonNullElse(outdates, Set.<String>of()));
@@ -58,7 +59,9 @@ waitsFor = ImmutableSortedSet.copyOf(requireNonNullElse(waitsFor, Set.<String>of
                 false,
                 Set.of(),
                 rows.checkByte(),
-                unowed, Set.of(), Set.of());
+                unowed,
+                Set.of(),
+                Set.of());
     }
 
     /** That of its act. */
@@ -68,12 +71,23 @@ waitsFor = ImmutableSortedSet.copyOf(requireNonNullElse(waitsFor, Set.<String>of
 
     /** The copy that a further job keeps. */
     public Erasure with(Map<Integer, Long> verified) {
-        return new Erasure(selector, job, archive, redacts, verified, false, Set.of(), checkByte, needsSelector, twins, waitsFor);
+        return new Erasure(
+                selector, job, archive, redacts, verified, false, Set.of(), checkByte, needsSelector, twins, waitsFor);
     }
 
     public Erasure withFinished(boolean now, Set<String> outdated) {
         return new Erasure(
-                selector, job, archive, redacts, verifiedBefore, now, outdated, checkByte, needsSelector, twins, waitsFor);
+                selector,
+                job,
+                archive,
+                redacts,
+                verifiedBefore,
+                now,
+                outdated,
+                checkByte,
+                needsSelector,
+                twins,
+                waitsFor);
     }
 
     public Erasure withTwins(Set<String> more) {
@@ -87,21 +101,34 @@ waitsFor = ImmutableSortedSet.copyOf(requireNonNullElse(waitsFor, Set.<String>of
                 outdates,
                 checkByte,
                 needsSelector,
-                Sets.union(twins, more), waitsFor);
+                Sets.union(twins, more),
+                waitsFor);
     }
 
     public Erasure waitingFor(Set<String> earlier) {
-return new Erasure(selector, job, archive, redacts, verifiedBefore, finished, outdates, checkByte, needsSelector, twins, earlier);
-}
+        return new Erasure(
+                selector,
+                job,
+                archive,
+                redacts,
+                verifiedBefore,
+                finished,
+                outdates,
+                checkByte,
+                needsSelector,
+                twins,
+                earlier);
+    }
 
-/** Rows that it selects may now be put back. */
-Erasure afterWithdrawalOf(String other) {
-return waitsFor.contains(other) ? withFinished(false, Set.of()) : this;
-}
+    /** Rows that it selects may now be put back. */
+    Erasure afterWithdrawalOf(String other) {
+        return waitsFor.contains(other) ? withFinished(false, Set.of()) : this;
+    }
 
-/** Once a later erasure of the same rows answers for them. */
+    /** Once a later erasure of the same rows answers for them. */
     public Erasure announcedAgain() {
-        return new Erasure(selector, job, archive, redacts, verifiedBefore, finished, outdates, null, false, twins, waitsFor);
+        return new Erasure(
+                selector, job, archive, redacts, verifiedBefore, finished, outdates, null, false, twins, waitsFor);
     }
 
     /** Once another act has made remainders without its selector. It does not wait for a repeat that it could not recognise. */
@@ -116,6 +143,7 @@ return waitsFor.contains(other) ? withFinished(false, Set.of()) : this;
                 outdates,
                 checkByte,
                 checkByte != null,
-                twins, waitsFor);
+                twins,
+                waitsFor);
     }
 }

@@ -1,9 +1,9 @@
 package shardproof.rules.custody;
 
-import java.nio.ByteBuffer;
-import java.util.Collections;
 import com.google.common.collect.Sets;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -29,17 +29,22 @@ public final class ErasureRule {
     }
 
     /** Whether a row may be selected by both, as one job reads them. */
-public static boolean mayOverlap(Selector one, Selector other) {
-return one.selection().columns().stream()
- .filter(name -> other.selection().columns().contains(name) && one.isReadAs(name, other.settings(), other.column(name)))
- .noneMatch(name -> Collections.disjoint(valuesOf(one, name), valuesOf(other, name)));
-}
+    public static boolean mayOverlap(Selector one, Selector other) {
+        return one.selection().columns().stream()
+                .filter(name -> other.selection().columns().contains(name)
+                        && one.isReadAs(name, other.settings(), other.column(name)))
+                .noneMatch(name -> Collections.disjoint(valuesOf(one, name), valuesOf(other, name)));
+    }
 
-private static Set<ByteBuffer> valuesOf(Selector selector, String column) {
-return selector.selection().valuesOf(column).map(value -> ByteBuffer.wrap(value.encoded(selector.column(column).type()))).collect(Collectors.toSet());
-}
+    private static Set<ByteBuffer> valuesOf(Selector selector, String column) {
+        return selector.selection()
+                .valuesOf(column)
+                .map(value ->
+                        ByteBuffer.wrap(value.encoded(selector.column(column).type())))
+                .collect(Collectors.toSet());
+    }
 
-/** What another act takes cannot be told from what this erasure does, so no digest would pass the archive once both are carried out. */
+    /** What another act takes cannot be told from what this erasure does, so no digest would pass the archive once both are carried out. */
     public static Refusal withoutValues(String id) {
         return new Refusal(
                 Code.ERASURE_OPEN,
