@@ -2,6 +2,7 @@ package shardproof.control;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -31,13 +32,16 @@ import shardproof.control.runtime.Precedence;
 import shardproof.control.schedule.Scheduler;
 import shardproof.control.service.HeapBudget;
 import shardproof.control.tasks.Session;
+import shardproof.job.FileRole;
 import shardproof.job.Job;
+import shardproof.job.Locations;
 import shardproof.ledger.Command;
 import shardproof.ledger.Deployment;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
 import shardproof.log.Log;
 import shardproof.rules.custody.Act;
+import shardproof.task.Chunk;
 import shardproof.task.JobContext;
 import shardproof.task.Report;
 import shardproof.workstore.EvidenceStore;
@@ -316,9 +320,20 @@ final class Coordinator implements Service {
     }
 
     private CompletableFuture<Reply.Done> finding(Request.Finding request) {
-        JobState state = ledger.find(request.job());
-        if (state == null) {
-            return CompletableFuture.completedFuture(new Reply.Done());
+        if (ledger.find(request.job()) == null) {
+            // The job has been forgotten since, but others may have the file in their archives.
+            String path = Objects.requireNonNullElse(
+                    request.finding().path(), request.chunk().span().first());
+            List<String> concerned = ledger.others(request.job()).stream()
+                    .map(JobState::job)
+                    .filter(job -> path.startsWith(Locations.topFolder(job.archivePath())))
+                    .map(Job::name)
+                    .toList();
+            return Futures.each(
+                            concerned,
+                            job -> finding(new Request.Finding(
+                                    job, request.revision(), Chunk.ofFile(FileRole.ARCHIVE, path), request.finding())))
+                    .thenApply(told -> new Reply.Done());
         }
         return drivers.current(request.job()).findings.report(request).thenApply(committed -> new Reply.Done());
     }

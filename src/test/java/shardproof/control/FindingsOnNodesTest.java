@@ -18,9 +18,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
 import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.control.WatchedStore.Moment;
+import shardproof.job.FileRole;
 import shardproof.reconcile.Verdict;
 import shardproof.store.Place;
+import shardproof.task.Chunk;
 import shardproof.workstore.MemoryStore;
 
 /** A bad read stops the gate, whatever becomes of the task that made it. */
@@ -94,6 +97,23 @@ class FindingsOnNodesTest extends OnNodes {
         assertThat(site.fetch(1).code()).isEqualTo(Code.ARCHIVE_IN_DOUBT);
 
         assertOnlyAGoodReadOpensTheGate(sound, 1, certificate);
+    }
+
+    @Test
+    void andItsJob() throws IOException {
+        join("worker", sound);
+        site.verify();
+        String path = site.path(Site.archive(1)).toString();
+
+        site.call(new Request.Finding(
+                "forgotten",
+                "1",
+                Chunk.ofFile(FileRole.ARCHIVE, path),
+                Refusal.at(Code.FILE_DAMAGED, path, "is rotten")));
+
+        assertThat(site.release(1, null).code()).isEqualTo(Code.ARCHIVE_IN_DOUBT);
+        site.verify();
+        assertThat(site.release(1, null).refusal()).isNull();
     }
 
     @Test
