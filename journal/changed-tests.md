@@ -104,6 +104,7 @@ Each was put back, or read by a model that had not changed it.
 | The simulation's exemption for a proof's sum over a misread file | Right. Such a sum must be dropped, so the old check demanded a false pass. The exemption needs a bad read of that very page since the task was assigned. |
 | The fault checker's excuse for a voided list | Right. A list that lets rows go must be voided once the other copy is no longer proved. The excuse needs such a list, a write to another archive in that span, and that cause in the history. |
 | `ErasureUnderChangeTest` | Right. The removed cases demanded that an erasure follows a guess by path, which passed an unrelated table's loss. The partial copy is still tested, and must now fail its audit. |
+| `RestoreRuleTest` | An expected failure demanded that a restore drops a stale remainder of 0.7.0. `FormerStoriesTest` plays that story on a real ledger, and demands a refusal. |
 | `SpeltOutFolderTest` | As strict. An erasure now stays open longer, and the test asserts exactly when it closes. |
 
 ## Tests of the fixes that were replaced

@@ -1,16 +1,20 @@
 package shardproof.ledger;
 
+import com.google.common.collect.Streams;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import shardproof.api.Event;
+import shardproof.job.Locations;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.FormerCustody;
 import shardproof.rules.custody.FormerCustody.Restored;
+import shardproof.rules.custody.Home;
+import shardproof.rules.custody.RestoreRule;
 
 /** Reads from a job's history what {@link FormerCustody} has to know of the time before format 10. */
 record FormerHistory(Jobs jobs, JobLedger job) {
@@ -47,14 +51,22 @@ record FormerHistory(Jobs jobs, JobLedger job) {
         return jobs.restored && unseen && !job.shards.lastReleases().isEmpty() ? Restored.POSSIBLY : Restored.NOT_SHOWN;
     }
 
-    /** A home moves with a verdict of its job, or with a release of any. */
+    /** A home moves with a verdict of its job, or with a release by the job of its new archive. A restore may have brought a move too. */
     private long homesAtMillis() {
-        return Stream.concat(
-                        timesOf(job, Verdict.VERIFIED.name()),
-                        jobs.lasting().flatMap(each -> timesOf(each, Ledger.RELEASED)))
+        Set<String> moved = RestoreRule.movedHomes(job.owed()).map(Home::folder).collect(Collectors.toSet());
+        Stream<String> releases = jobs.lasting()
+                .filter(each -> each.id().equals(job.id())
+                        || moved.contains(Locations.topFolder(each.job().archivePath())))
+                .flatMap(each -> timesOf(each, Ledger.RELEASED));
+        Stream<String> creatingRestore = job.shards.history.all().stream()
+                .limit(moved.isEmpty() ? 0 : 1)
+                .map(event -> String.valueOf(event.cause()))
+                .filter(cause -> cause.startsWith(History.RESTORED))
+                .map(cause -> cause.substring(cause.lastIndexOf(' ') + 1));
+        return Streams.concat(timesOf(job, Verdict.VERIFIED.name()), releases, creatingRestore)
                 .mapToLong(at -> Instant.parse(at).toEpochMilli())
                 .max()
-                .orElse(0);
+                .orElse(moved.isEmpty() ? 0 : RestoreRule.UNDATED_MOVE);
     }
 
     private static Stream<String> timesOf(JobLedger job, String what) {

@@ -3,8 +3,10 @@ package shardproof.control;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import shardproof.api.Request;
 
 /**
  * How {@code stories-of-0.7.0.zip} came to be. Copy this class and {@link MemorySite} into a checkout of 0.7.0, run it with two empty
@@ -110,7 +112,31 @@ record FormerStories(Path saved, Path scratch) {
             site.moveTo("cold");
             site.verify();
         });
+        tell("rebuilt-after-move", null, site -> site.restore(exportOf("moved")));
+        tell("rebuilt-before-move", null, site -> site.restore(exportOf("released")));
+        tell("only-checked", null, site -> {
+            site.put("source", 1);
+            site.put("archive", 1);
+            site.gate(false, null);
+        });
+        tell("check-moved", "only-checked", site -> {
+            site.put("cold", 1);
+            site.moveTo("cold");
+            site.verify();
+        });
+        tell("check-rebuilt", null, site -> site.restore(exportOf("check-moved")));
+        tell(
+                "retired",
+                "released",
+                site -> site.service.call(new Request.Retire("notes", List.of(0), List.of(), "its time is up", false)));
+        tell("other-release", "released", site -> {
+            site.put("other/source", 9);
+            site.put("other/archive", 9);
+            site.becomeOtherJob();
+            site.gate(true, null);
+        });
         tell("moved-back", "moved", MemorySite::verify);
+        tell("rebuilt-after-move-back", null, site -> site.restore(exportOf("moved-back")));
     }
 
     private void tell(String name, @Nullable String after, Story story) throws IOException {

@@ -172,6 +172,10 @@ class FormerStoriesTest {
     @ParameterizedTest
     @CsvSource({
         "released, moved, cold",
+        "rebuilt-after-move, released, cold",
+        "rebuilt-before-move, moved, cold",
+        "check-rebuilt, only-checked, cold",
+        "other-release, moved, cold",
         "moved, released, cold",
         "moved-back, moved, archive",
         "moved, moved-back, archive"
@@ -182,6 +186,25 @@ class FormerStoriesTest {
         site.restore(exportOf(bundle));
 
         assertThat(JobExport.parse(site.export()).job().archivePath()).endsWith("/" + folder + "/");
+    }
+
+    @Test
+    @KnownBug("a ledger that 0.7.0 has restored does not say how old its bundle was")
+    void evenIfTheArchiveHadMovedTwiceBeforeAnEarlierRestore() throws Exception {
+        aRestoreLeavesTheJobAtItsLaterArchive("rebuilt-after-move-back", "moved", "archive");
+    }
+
+    @Test
+    void aSignedReceiptTakesThePlaceOfAnUnsignedOne(@TempDir Path elsewhere) throws Exception {
+        open("retired");
+        try (var restored = new MemorySite(elsewhere, null)) {
+            restored.restore(exportOf("retired"));
+            assertThat(JobExport.parse(restored.export()).shelvedReleases()).isEmpty();
+
+            restored.restore(site.export());
+
+            assertThat(JobExport.parse(restored.export()).shelvedReleases()).hasSize(1);
+        }
     }
 
     private void open(@Nullable String story) throws IOException {

@@ -25,6 +25,8 @@ final class MemorySite implements AutoCloseable {
     final MemoryStore store = new MemoryStore();
     final LocalService service;
     private final Path state;
+    private String name = "notes";
+    private String source = "source";
     private String archive = "archive";
 
     /** Opens what {@link #save} has written, if there is any. */
@@ -45,7 +47,7 @@ final class MemorySite implements AutoCloseable {
 
     Job job() {
         return new Job(
-                "notes",
+                name,
                 List.of(
                         new Column("workspace", ColumnType.INT),
                         new Column("id", ColumnType.INT),
@@ -54,7 +56,7 @@ final class MemorySite implements AutoCloseable {
                 List.of("workspace", "id"),
                 "workspace",
                 null,
-                List.of(new Job.Source(INPUT + "source/", null, null)),
+                List.of(new Job.Source(INPUT + source + "/", null, null)),
                 INPUT + archive + "/",
                 10);
     }
@@ -82,6 +84,12 @@ final class MemorySite implements AutoCloseable {
 
     void moveTo(String folder) {
         archive = folder;
+    }
+
+    void becomeOtherJob() {
+        name = "other";
+        source = "other/source";
+        archive = "other/archive";
     }
 
     void wipeWorkStore() {

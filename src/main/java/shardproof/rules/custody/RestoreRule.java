@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import shardproof.rules.Release;
 
 /**
  * Joins a bundle's custody with the ledger's. Obligations and acts always unite. Heirs do not, because one that an act has
@@ -24,6 +25,9 @@ import java.util.stream.Stream;
  * <p>The ledger runs this in replay, so a change of any result needs a new format.
  */
 public final class RestoreRule {
+    /** Stands for the time of a move that a restore by 0.7.0 has brought without any event. */
+    public static final long UNDATED_MOVE = 1;
+
     private RestoreRule() {}
 
     /**
@@ -60,12 +64,33 @@ public final class RestoreRule {
                 .pruned()
                 .replacingErasures(each -> overtaken.contains(each.id()) ? each.overtaken() : each);
         forked.removeIf(shard -> joined.open(shard).isEmpty());
-        return new Joined(joined, List.copyOf(forked));
+        // An older bundle may have brought the same releases without their signatures.
+        List<Release> signed = bundled.shelvedReleases().stream()
+                .filter(release -> release.origin() != null && release.isSigned())
+                .filter(release -> kept.shelvedReleases().stream()
+                        .anyMatch(each -> Release.Origin.UNSIGNED.equals(each.origin())
+                                && each.certificate().equals(release.certificate())))
+                .toList();
+        return new Joined(
+                signed.isEmpty() ? joined : Custody.NONE.shelving(signed).union(joined), List.copyOf(forked));
     }
 
     /** Whether one side has its rows in other archives than the other, and has the later word on that. */
     public static boolean hasLaterHomes(Custody side, Custody other) {
-        return side.hasMovedSince(other) && !archivesOf(side).equals(archivesOf(other));
+        return (hasLeft(side, other) || (side.hasMovedSince(other) && !hasLeft(other, side)))
+                && !archivesOf(side).equals(archivesOf(other));
+    }
+
+    /** The homes that are not the archives with which their rows were compared. */
+    public static Stream<Home> movedHomes(Custody side) {
+        return side.open().stream()
+                .filter(owed -> !owed.home().path().equals(owed.terms().archivePath()))
+                .map(Obligation::home);
+    }
+
+    private static boolean hasLeft(Custody undated, Custody other) {
+        return undated.stored().moves() == UNDATED_MOVE
+                && movedHomes(other).findAny().isEmpty();
     }
 
     private static Set<Home> archivesOf(Custody side) {

@@ -1,0 +1,13 @@
+# An older bundle took a job that 0.7.0 had restored back to its abandoned archive
+
+**Found by** the tester of the upgrade (a model).
+
+**How it showed.** After that restore, `audit --all` passed the old copy while the real archive had lost rows.
+
+**Cause.** [Dating an upgraded ledger's homes](move-by-070-is-not-restored.md) caused it. A restored release keeps its first time, which precedes every bundle.
+
+**Fix.** Homes that have moved are dated by the restore that made the job. Without a release there is no such event, and they then outrank only homes that have never moved.
+
+**Cost.** After two moves, a job that was not verified since its restore can still follow the wrong bundle, until the next `verify`.
+
+**Test.** `FormerStoriesTest.aRestoreLeavesTheJobAtItsLaterArchive`. The test after it is expected to fail.
