@@ -150,6 +150,18 @@ class ServerLimitsTest {
     }
 
     @Test
+    void aTaskThatKeepsFailingLetsTheOthersHaveTheirTurn() {
+        List.of("locked", "sound").forEach(id -> submit(id, "one/" + id, 1, null));
+        pass(1);
+        failFor(workers.size(), "locked");
+        pass(3);
+        assertThat(running.values()).containsExactly("sound");
+
+        finish("sound", 100);
+        assertThat(running.values()).containsExactly("locked");
+    }
+
+    @Test
     void aNewLeaderWaitsOutAnOutageAsItsPredecessorWould() {
         scheduler.awaitEarlierConnections();
         submit("a", "one/app", 1, null);

@@ -304,6 +304,7 @@ public final class Scheduler {
         for (OpenTask task : List.copyOf(stalled)) {
             if (ticks - task.since >= STALL_TICKS) {
                 stalled.remove(task);
+                servers.endTurn(task);
                 dispatcher.enqueue(task);
             }
         }

@@ -108,6 +108,15 @@ final class ServerLimits {
         }
     }
 
+    /** A task that has stalled goes behind those of other tables, since the fault may be its own table's lock. */
+    void endTurn(OpenTask task) {
+        if (applyTo(task)
+                && serverOf(task).waiting.stream()
+                        .anyMatch(other -> !databaseOf(other).equals(databaseOf(task)))) {
+            serverOf(task).admitted.remove(task);
+        }
+    }
+
     /** Returns whether the task must wait until {@link #admit} names it. */
     boolean holdBack(OpenTask task) {
         if (!applyTo(task) || serverOf(task).admitted.contains(task)) {
