@@ -43,7 +43,7 @@ class PasswordsTest {
                 "{path: 's3://KEY:hun/ter2@bucket/'}",
                 "{path: 's3://KEY:hun{ter2@bucket/'}",
                 "{path: 's3:/KEY:hunter2@bucket/'}",
-                "{path: 's3://bucket/', profile: 'https://KEY:hunter2@host'}"
+                "{path: 's3://no bucket/', profile: 'https://KEY:hunter2@host'}"
             })
     void keysInAPathReachNeitherAMessageNorTheLedger(String archive) throws IOException {
         Path job = Files.writeString(root.resolve("job.yaml"), """

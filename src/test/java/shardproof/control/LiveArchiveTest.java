@@ -14,6 +14,7 @@ import static shardproof.reconcile.Verdict.VOID;
 
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ import shardproof.api.Reply;
 import shardproof.common.Code;
 import shardproof.control.WatchedStore.Moment;
 import shardproof.reconcile.Offender;
+import shardproof.reconcile.Verdict;
 
 /** An archive that keeps taking writes. */
 class LiveArchiveTest extends OnSite {
@@ -39,6 +41,18 @@ class LiveArchiveTest extends OnSite {
         assertThat(verdicts(site.verifyAs(LIVE))).containsOnly(VERIFIED);
         certificate = site.certificate(1);
         site.takeReads();
+    }
+
+    @Test
+    void aRottenFileIsNotBlamedOnTheWriters() throws IOException {
+        site.verifyAndRelease();
+        site.rot(Site.archive(1), new byte[(int) Files.size(site.path(Site.archive(1)))]);
+        assertThat(site.finish(site.start(true, false)).note())
+                .contains(Site.archive(1))
+                .doesNotContain("keep changing");
+
+        site.store.behave();
+        assertThat(Site.verdicts(site.verify())).containsOnly(Verdict.VERIFIED);
     }
 
     @Test

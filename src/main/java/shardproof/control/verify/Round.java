@@ -64,6 +64,7 @@ final class Round {
     private final Set<Integer> decided = new TreeSet<>();
     private final Set<Integer> listed = new TreeSet<>();
     private Set<Integer> scope = Set.of();
+    private @Nullable String liveFault;
 
     Round(
             Session session,
@@ -95,7 +96,7 @@ final class Round {
     /** Why a standing verdict could be neither borne out nor voided. */
     @Nullable
     String unreadable() {
-        return review.unreadable();
+        return liveFault != null ? liveFault : review.unreadable();
     }
 
     /** Brings the shards to their verdicts, and then shows the archive to the audits, if there are any. */
@@ -144,9 +145,11 @@ final class Round {
         if (!(trouble instanceof Result.Refused refused) || LiveArchive.fileVanished(refused)) {
             return Futures.done();
         }
+        Refusal fault = Judge.summary(refused.refusals());
+        liveFault = fault.reason();
         List<Decision> refusals = opened.keySet().stream()
-                .map(shard -> Decision.refused(
-                        shard, listing.state().shard(shard).generation(), Judge.summary(refused.refusals())))
+                .map(shard ->
+                        Decision.refused(shard, listing.state().shard(shard).generation(), fault))
                 .toList();
         return commit(List.of(CompletableFuture.completedFuture(refusals)));
     }
