@@ -80,6 +80,19 @@ final class CustodyEvidence {
             warnings.accept("The bundle lacks the signed records of some early erasures, which still count."
                     + " Keep any other bundle that has them.");
         }
+        SortedSet<String> forgotten = new TreeSet<>();
+        for (Obligation owed : export.forgotten().obligations()) {
+            if (owed.covers()
+                    && withPages(folder, requireNonNull(owed.cover()).manifest())
+                            .isEmpty()) {
+                forgotten.add(owed.job());
+            }
+        }
+        if (!forgotten.isEmpty()) {
+            warnings.accept(
+                    "The bundle lacks parts of the manifests of the forgotten jobs " + String.join(", ", forgotten)
+                            + ", which a restored gate may need. Keep any other bundle or export that has those manifests.");
+        }
         new BundledKeys(folder, export).warnOfLosses(warnings);
     }
 
@@ -90,12 +103,17 @@ final class CustodyEvidence {
                 .toList());
     }
 
+    /** Empty unless the folder has the node and all its pages. */
+    private static Optional<Node> withPages(EvidenceFolder folder, String name) throws IOException {
+        return folder.find(name)
+                .map(Node::parse)
+                .filter(found -> found.pages().stream()
+                        .allMatch(page -> Files.exists(folder.nodes().resolve(page.sha256()))));
+    }
+
     private boolean isWhole(EvidenceFolder folder, String name) throws IOException {
         if (!wholeNodes.containsKey(name)) {
-            Optional<Node> node = folder.find(name)
-                    .map(Node::parse)
-                    .filter(found -> found.pages().stream()
-                            .allMatch(page -> Files.exists(folder.nodes().resolve(page.sha256()))));
+            Optional<Node> node = withPages(folder, name);
             String archive = node.map(found -> found.facts().get(Node.ARCHIVE)).orElse(null);
             wholeNodes.put(name, node.isPresent() && (archive == null || isWhole(folder, archive)));
         }

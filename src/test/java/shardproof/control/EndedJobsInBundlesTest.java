@@ -37,6 +37,33 @@ class EndedJobsInBundlesTest extends OnRestores {
 
     @Test
     void theFilesOfAForgottenJobAreNoArchiveAfterARestore() throws Exception {
+        releaseBesideAForgottenJob();
+        Path latest = bundle();
+        loseTheState();
+
+        restore(latest);
+
+        assertThat(Site.verdicts(site.verify())).containsOnly(Verdict.VERIFIED);
+        String next =
+                Site.JOB.replace("name: notes", "name: next").replace("archive/workspace={workspace}/", "export/");
+        assertThat(Site.code(site.verifyAs(next), 0)).isEqualTo(Code.RELEASED_FILE_IN_ARCHIVE);
+    }
+
+    @Test
+    void aBundleSaysIfItLacksTheirManifest() throws Exception {
+        releaseBesideAForgottenJob();
+        List<String> warnings = new ArrayList<>();
+        Bundle.write(site.path("whole.zip"), new Auditor(site), "notes", null, "seven tall ledgers", warnings::add);
+        assertThat(warnings).isEmpty();
+        site.close();
+        site.delete("state/work");
+
+        Bundle.write(site.path("wiped.zip"), new Auditor(site), "notes", null, "seven tall ledgers", warnings::add);
+
+        assertThat(warnings).anyMatch(warning -> warning.contains("forgotten jobs old"));
+    }
+
+    private void releaseBesideAForgottenJob() throws Exception {
         String old = Site.JOB.replace("name: notes", "name: old").replace("path: source/", "path: export/");
         for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
             site.write(Site.source(workspace).replace("source/", "export/"), Row.all(workspace));
@@ -47,14 +74,5 @@ class EndedJobsInBundlesTest extends OnRestores {
         site.call(new Request.Forget("old"));
         site.write("job.yaml", Site.JOB);
         site.verifyAndRelease();
-        Path latest = bundle();
-        loseTheState();
-
-        restore(latest);
-
-        assertThat(Site.verdicts(site.verify())).containsOnly(Verdict.VERIFIED);
-        String next =
-                Site.JOB.replace("name: notes", "name: next").replace("archive/workspace={workspace}/", "export/");
-        assertThat(Site.code(site.verifyAs(next), 0)).isEqualTo(Code.RELEASED_FILE_IN_ARCHIVE);
     }
 }
