@@ -58,8 +58,7 @@ class StolenKeyTest extends OnSite {
         site.write("source/shard=0/late", List.of(Row.of(0, 9)));
         site.write("archive/workspace=0/late", List.of(Row.of(0, 9)));
 
-        Result refused = onJob("verify", "--shard=0", "--release");
-        assertThat(refused.exitCode()).isNotZero();
+        Result refused = onJob("verify", "--shard=0", "--release").expect(3);
         assertThat(refused.err()).contains(STOLEN);
         onJob("audit").expect(0);
 

@@ -107,13 +107,15 @@ class TimerListingTest extends OnSite {
                         Moment.BEFORE_LISTING,
                         "/export",
                         () -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(delay.get())));
-                double ofThree = archiveListingsARound(asked);
+                // The tighter bound needs more rounds, since the count's edges cut two of them.
+int rounds = sourceDelayMillis == 0 ? 8 : 20;
+double ofThree = archiveListingsARound(asked, rounds);
                 delay.set(0);
 
                 append(table, 21);
                 Site.await(() -> ledger.state("wave20").shard(0).verdict() == VOID);
                 if (live) {
-                    archiveListingsARound(asked);
+                    archiveListingsARound(asked, 8);
                 } else {
                     Site.await(() -> ledger.states().stream()
                             .allMatch(state -> state.standing().isEmpty()));
@@ -124,7 +126,7 @@ class TimerListingTest extends OnSite {
 
                 site.call(new Request.Forget("wave30"));
                 site.verifyAs(job.apply(10));
-                assertThat(ofThree).isLessThan((sourceDelayMillis == 0 ? 2 : 1.5) * archiveListingsARound(asked));
+                assertThat(ofThree).isLessThan((sourceDelayMillis == 0 ? 2 : 1.5) * archiveListingsARound(asked, rounds));
             }
         }
     }
@@ -138,9 +140,9 @@ class TimerListingTest extends OnSite {
         }
     }
 
-    private static double archiveListingsARound(Multiset<String> asked) {
+    private static double archiveListingsARound(Multiset<String> asked, int rounds) {
         asked.clear();
-        Site.await(() -> asked.count("source") >= 8);
+        Site.await(() -> asked.count("source") >= rounds);
         return (double) asked.count("archive") / asked.count("source");
     }
 

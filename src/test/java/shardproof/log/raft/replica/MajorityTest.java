@@ -214,7 +214,6 @@ class MajorityTest {
 
     /** A busy machine keeps a node from running for longer than an election timeout. */
     @Test
-    @Execution(CONCURRENT)
     void aLeaderOutlastsAHitchOfItsOnlyFollower() throws IOException {
         try (var cluster = started(3)) {
             cluster.besides(cluster.write()).getFirst().stop();
