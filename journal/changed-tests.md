@@ -106,6 +106,7 @@ Each was put back, or read by a model that had not changed it.
 | `ErasureUnderChangeTest` | Right. The removed cases demanded that an erasure follows a guess by path, which passed an unrelated table's loss. The partial copy is still tested, and must now fail its audit. |
 | `RestoreRuleTest` | An expected failure demanded that a restore drops a stale remainder of 0.7.0. `FormerStoriesTest` plays that story on a real ledger, and demands a refusal. |
 | `SpeltOutFolderTest` | As strict. An erasure now stays open longer, and the test asserts exactly when it closes. |
+| `ControlPlaneLoadTest` | **Not put back.** Its old workload, `--writes=1`, passed once by hand, but takes 134 s in place of 34. The old bound of 250 requests is missed under both, with 311 and 319. Three quarters of those are the gate's [repeated listings](work-follows-the-change.md). |
 
 ## Tests of the fixes that were replaced
 

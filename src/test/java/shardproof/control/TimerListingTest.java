@@ -108,8 +108,8 @@ class TimerListingTest extends OnSite {
                         "/export",
                         () -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(delay.get())));
                 // The tighter bound needs more rounds, since the count's edges cut two of them.
-int rounds = sourceDelayMillis == 0 ? 8 : 20;
-double ofThree = archiveListingsARound(asked, rounds);
+                int rounds = sourceDelayMillis == 0 ? 8 : 20;
+                double ofThree = archiveListingsARound(asked, rounds);
                 delay.set(0);
 
                 append(table, 21);
@@ -126,7 +126,8 @@ double ofThree = archiveListingsARound(asked, rounds);
 
                 site.call(new Request.Forget("wave30"));
                 site.verifyAs(job.apply(10));
-                assertThat(ofThree).isLessThan((sourceDelayMillis == 0 ? 2 : 1.5) * archiveListingsARound(asked, rounds));
+                assertThat(ofThree)
+                        .isLessThan((sourceDelayMillis == 0 ? 2 : 1.5) * archiveListingsARound(asked, rounds));
             }
         }
     }
