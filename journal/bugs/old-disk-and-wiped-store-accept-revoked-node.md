@@ -12,6 +12,9 @@ No ordinary restart waits longer, since a node that lacks both its peers and a m
 **A fix that was undone.** It added a file `~complete` to the notices. After a wipe with one node down, the others then asked for a voucher, which cannot open that cluster, and no longer named the missing mark. `SilenceCauseTest` showed it.
 Two signs of one wipe could also disagree for some seconds, so the marks are now the only one.
 
+**A second wrong turn.** The new message mentions a recovery, so for a while a node named a later epoch in its place. A fault run showed that an empty node in a recovered cluster then printed no challenge, and could not be vouched for.
+That was undone. An old node that lacks both a mark and a peer may thus advise a recovery, which it then refuses.
+
 **What stays, and why.** If the store went back to before the revocation too, the node's folder, its list and the store are byte for byte those of a cluster in which nobody was revoked. The one peer that knows is down, and the revoked one can say what a sound one would.
 Refusing it there means refusing every restart while one of three nodes is down, until an operator vouches. A majority would then no longer be enough to run.
 

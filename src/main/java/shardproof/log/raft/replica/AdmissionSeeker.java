@@ -56,9 +56,7 @@ final class AdmissionSeeker {
     Admission.Outcome seek(Replica current, List<PeerState> first, boolean early) throws InterruptedException {
         Optional<String> distrust = config.revoked().distrust();
         if (distrust.isPresent()) {
-            // A superseded node must not be advised to recover.
-            return Admission.superseded(current.state(), marks.recent(), recover)
-                    .orElseGet(() -> new Admission.Wait(early ? LOOKING : peers.refusals() + distrust.get(), false));
+            return new Admission.Wait(early ? LOOKING : peers.refusals() + distrust.get(), false);
         }
         inheritDoubt(first);
         owed = null;
