@@ -9,6 +9,8 @@
 **Fix.** An audit also tries each remainder with what a lost erasure has taken. Such an erasure closes only on the digest of a whole shard. Until it is repeated, finished or withdrawn, `erase` refuses to change its shards.
 Subtracting both sums instead would fail whenever they share a row.
 
+A tester (a model) then closed one early by a top-up that held both a remainder and the rows before it. Such a verdict no longer counts (`OutdatedRowsTest.aTopUpClosesNoErasureThatHasLostItsValues`).
+
 **Cost.** One new refusal, `erasure-open`.
 
 **Test.** `OutdatedRowsTest.aBundlePassesAnErasureThatALaterOneHasOvertaken`, `RepeatedActTest.withoutItsSelectorAnErasureIsNotClosedByALaterAct` and four cases of `RandomOperatorMovesTest.whatTheHuntFoundStaysFixed`.

@@ -187,12 +187,9 @@ final class Acceptance {
             total.refusals.add(ErasureRule.moved(elsewhere.get()));
             return Futures.done();
         }
-        return new ArchiveProofs(scanned.sides(), scanned.archive(), scanned.open())
-                .search(shards.stream()
-                        .filter(shard -> !custody.open(shard).isEmpty())
-                        .distinct()
-                        .toList())
-                .thenCompose(found -> rows.pending()
+        var proofs = new ArchiveProofs(scanned.sides(), scanned.archive(), scanned.open());
+List<Integer> owing = shards.stream().filter(shard -> !custody.open(shard).isEmpty()).distinct().toList();
+return proofs.stillErased(owing).thenAccept(accepted::keepErased).thenCompose(noted -> proofs.search(owing)).thenCompose(found -> rows.pending()
                         .thenApply(pending -> {
                             total.lost.addAll(pending.lost());
                             return pending;

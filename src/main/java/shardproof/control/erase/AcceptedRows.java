@@ -1,5 +1,8 @@
 package shardproof.control.erase;
 
+import com.google.common.collect.ListMultimap;
+import java.util.stream.Stream;
+import com.google.common.collect.ArrayListMultimap;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -40,7 +43,9 @@ final class AcceptedRows {
     /** By shard, the most rows that one record has lost. */
     private final Map<Integer, Long> missing = new HashMap<>();
 
-    /** The records of some rows as they are stored, and as the open erasures leave them. Both may be the same. */
+    private final ListMultimap<Integer, Digest> erased = ArrayListMultimap.create();
+
+/** The records of some rows as they are stored, and as the open erasures leave them. Both may be the same. */
     record Pair(Heir stored, Heir left) {}
 
     AcceptedRows(ScannedArchive scanned) {
@@ -49,7 +54,12 @@ final class AcceptedRows {
         job = scanned.job();
     }
 
-    /** A record of rows that the job's own scans have summed up. */
+    /** The remainders that show these to have erased rows are about to go, so the new ones remember that. */
+void keepErased(List<Obligation> obligations) {
+obligations.forEach(owed -> Stream.ofNullable(owed.digest()).forEach(rows -> erased.put(owed.shard(), rows)));
+}
+
+/** A record of rows that the job's own scans have summed up. */
     Heir heir(int shard, Terms terms, Digest rows, @Nullable Remainder resting, Set<String> of) {
         return new Heir(
                 newId(),
@@ -84,7 +94,7 @@ final class AcceptedRows {
                 : List.of();
         Heir whole = add(Heir.remainder(newId(), left, stored, left.home(), Remainder.NONE)
                 .standingFor(left.of())
-                .following(former));
+                .following(former).following(erased.get(left.shard())));
         return new Pair(
                 whole,
                 stored.equals(left.digest())

@@ -22,7 +22,8 @@ import shardproof.rules.Terms;
  * @param id that of an obligation, if the heir has that one's rows. They then share their heirs.
  * @param of the ids of the obligations and heirs for which it stands in
  * @param remainder null unless it lacks erased rows
- * @param former the digests of a remainder before the last few erasures closed, latest first. A released shard needs none.
+ * @param former the digests of a remainder before the last few erasures closed, latest first. In a released shard, only an
+ *     acceptance adds any.
  */
 public record Heir(
         String id,
