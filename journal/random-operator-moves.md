@@ -49,6 +49,9 @@ The longest run played the 1,469 seeds from 20,000 on, in 11 minutes on four thr
 four were the oracle's last mistake below, four pass erased rows that are back, and nine refuse a sound archive and have not been shrunk.
 None passed the loss of a row that had been through the gate, but 50 met the open bug that accepted late rows are not owed.
 
+After [the new acceptances](accepted-rows.md), only the withdrawal of an overtaken erasure is tolerated. Of the 1,596 seeds from 25,000 on, 15 failed and 5 met that bug, in 19 minutes on three threads.
+None passed a loss. Two passed erased rows, which has been fixed since, and the others refused something sound or were the oracle's mistakes. No long run has followed the last fixes.
+
 ## Where the oracle was wrong
 
 - It expected an erasure to close job by job. It closes when the last job has finished, and a further act can call for another round of audits.
@@ -56,6 +59,9 @@ None passed the loss of a row that had been through the gate, but 50 met the ope
 - It expected a finished erasure to follow a migration at once. It may follow later, or not at all.
 - It expected a repeated `erase` to return an erasure that this very command had closed.
 - It expected a loss to stop even a repeated `erase`, which only returns the open erasure.
+- It judged a refused `erase` without the erasures that this command had closed.
+- It expected a fork to fail even an archive that fits both histories, and forgot the blank that a restore gives a shard without a release.
+- It did not know two later rules. The gate refuses the export of an erased late row, and an erasure stays open with one that may have taken its rows.
 
 ## Limits
 

@@ -369,72 +369,72 @@ class OutdatedRowsTest extends OnErasures {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void anAcceptanceOfManyLateRowsAdmitsOnlyTheErasedRowsThatItFinds(boolean found) throws Exception {
-site.verifyAndRelease();
-erase(tenants(3));
-site.delete(archive(3));
-passes();
-for (int id = 4; id <= 7; id++) {
-writeLate(0, id);
-}
-if (found) {
-site.write(archive(3), Row.all(3));
-}
-accept(false);
+    @ValueSource(booleans = {false, true})
+    void anAcceptanceOfManyLateRowsAdmitsOnlyTheErasedRowsThatItFinds(boolean found) throws Exception {
+        site.verifyAndRelease();
+        erase(tenants(3));
+        site.delete(archive(3));
+        passes();
+        for (int id = 4; id <= 7; id++) {
+            writeLate(0, id);
+        }
+        if (found) {
+            site.write(archive(3), Row.all(3));
+        }
+        accept(false);
 
-site.write(archive(3), Row.all(3));
-writeLate(0, 8);
-site.verify();
+        site.write(archive(3), Row.all(3));
+        writeLate(0, 8);
+        site.verify();
 
-assertThat(site.check(0, null).refusal() == null).isEqualTo(found);
-assertThat(audit().lastAudit().passed()).isEqualTo(found);
-}
+        assertThat(site.check(0, null).refusal() == null).isEqualTo(found);
+        assertThat(audit().lastAudit().passed()).isEqualTo(found);
+    }
 
-@Test
-@KnownBug("a top-up is refused if only one of its tenants was accepted, and that one gets a further late row")
-void aFurtherLateRowOfAnAcceptedTenantIsToppedUp() throws Exception {
-releaseAll();
-passes();
-writeLate(0, 4);
-writeLate(3, 4);
-gone(0);
-writeLate(0, 5);
+    @Test
+    @KnownBug("a top-up is refused if only one of its tenants was accepted, and that one gets a further late row")
+    void aFurtherLateRowOfAnAcceptedTenantIsToppedUp() throws Exception {
+        releaseAll();
+        passes();
+        writeLate(0, 4);
+        writeLate(3, 4);
+        gone(0);
+        writeLate(0, 5);
 
-assertThat(Site.verdicts(site.verify()).getFirst()).isEqualTo(Verdict.VERIFIED);
-}
+        assertThat(Site.verdicts(site.verify()).getFirst()).isEqualTo(Verdict.VERIFIED);
+    }
 
-@Test
-void aTopUpClosesNoErasureThatHasLostItsValues() throws Exception {
-topUpAroundALossOfValues();
-assertThat(audit().erasures()).hasSize(1);
-assertThat(ledger().hasOpenErasures()).isTrue();
+    @Test
+    void aTopUpClosesNoErasureThatHasLostItsValues() throws Exception {
+        topUpAroundALossOfValues();
+        assertThat(audit().erasures()).hasSize(1);
+        assertThat(ledger().hasOpenErasures()).isTrue();
 
-erase(tenants(3));
-site.delete(archive(3));
-passes();
-}
+        erase(tenants(3));
+        site.delete(archive(3));
+        passes();
+    }
 
-@Test
-@KnownBug("a top-up that is released while an erasure lacks its values owes that erasure's rows again")
-void thatErasureCanBeFinishedWithoutARepeat() throws Exception {
-topUpAroundALossOfValues();
-site.delete(archive(3));
+    @Test
+    @KnownBug("a top-up that is released while an erasure lacks its values owes that erasure's rows again")
+    void thatErasureCanBeFinishedWithoutARepeat() throws Exception {
+        topUpAroundALossOfValues();
+        site.delete(archive(3));
 
-passes();
-}
+        passes();
+    }
 
-private void topUpAroundALossOfValues() throws IOException {
-releaseAll();
-erase(tenants(3));
-writeLate(0, 4);
-releaseAll();
-site.delete("state/work/scratch");
-writeLate(0, 5);
-releaseAll();
-}
+    private void topUpAroundALossOfValues() throws IOException {
+        releaseAll();
+        erase(tenants(3));
+        writeLate(0, 4);
+        releaseAll();
+        site.delete("state/work/scratch");
+        writeLate(0, 5);
+        releaseAll();
+    }
 
-private void check() throws IOException {
+    private void check() throws IOException {
         site.verify(0);
         assertThat(site.check(0, null).refusal()).isNull();
         site.delete("source/shard=0");

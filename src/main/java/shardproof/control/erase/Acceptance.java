@@ -188,8 +188,14 @@ final class Acceptance {
             return Futures.done();
         }
         var proofs = new ArchiveProofs(scanned.sides(), scanned.archive(), scanned.open());
-List<Integer> owing = shards.stream().filter(shard -> !custody.open(shard).isEmpty()).distinct().toList();
-return proofs.stillErased(owing).thenAccept(accepted::keepErased).thenCompose(noted -> proofs.search(owing)).thenCompose(found -> rows.pending()
+        List<Integer> owing = shards.stream()
+                .filter(shard -> !custody.open(shard).isEmpty())
+                .distinct()
+                .toList();
+        return proofs.stillErased(owing)
+                .thenAccept(accepted::keepErased)
+                .thenCompose(noted -> proofs.search(owing))
+                .thenCompose(found -> rows.pending()
                         .thenApply(pending -> {
                             total.lost.addAll(pending.lost());
                             return pending;

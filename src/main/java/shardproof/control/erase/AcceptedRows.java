@@ -1,11 +1,10 @@
 package shardproof.control.erase;
 
-import com.google.common.collect.ListMultimap;
-import java.util.stream.Stream;
-import com.google.common.collect.ArrayListMultimap;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.control.proof.ScannedArchive;
 import shardproof.control.runtime.Futures;
@@ -45,7 +45,7 @@ final class AcceptedRows {
 
     private final ListMultimap<Integer, Digest> erased = ArrayListMultimap.create();
 
-/** The records of some rows as they are stored, and as the open erasures leave them. Both may be the same. */
+    /** The records of some rows as they are stored, and as the open erasures leave them. Both may be the same. */
     record Pair(Heir stored, Heir left) {}
 
     AcceptedRows(ScannedArchive scanned) {
@@ -55,11 +55,11 @@ final class AcceptedRows {
     }
 
     /** The remainders that show these to have erased rows are about to go, so the new ones remember that. */
-void keepErased(List<Obligation> obligations) {
-obligations.forEach(owed -> Stream.ofNullable(owed.digest()).forEach(rows -> erased.put(owed.shard(), rows)));
-}
+    void keepErased(List<Obligation> obligations) {
+        obligations.forEach(owed -> Stream.ofNullable(owed.digest()).forEach(rows -> erased.put(owed.shard(), rows)));
+    }
 
-/** A record of rows that the job's own scans have summed up. */
+    /** A record of rows that the job's own scans have summed up. */
     Heir heir(int shard, Terms terms, Digest rows, @Nullable Remainder resting, Set<String> of) {
         return new Heir(
                 newId(),
@@ -94,7 +94,8 @@ obligations.forEach(owed -> Stream.ofNullable(owed.digest()).forEach(rows -> era
                 : List.of();
         Heir whole = add(Heir.remainder(newId(), left, stored, left.home(), Remainder.NONE)
                 .standingFor(left.of())
-                .following(former).following(erased.get(left.shard())));
+                .following(former)
+                .following(erased.get(left.shard())));
         return new Pair(
                 whole,
                 stored.equals(left.digest())

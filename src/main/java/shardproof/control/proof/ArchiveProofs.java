@@ -94,27 +94,35 @@ public final class ArchiveProofs {
     }
 
     /** The obligations of these shards from which an act has taken rows, unless all those are back. */
-public CompletableFuture<List<Obligation>> stillErased(List<Integer> shards) {
-var returned = new ReturnedRows(sides, archive, OpenErasures.noneOf(custody));
-return compare(presentAmong(shards)).thenCompose(compared -> returned.find(shards, readings::own, new ScannedSums(job, readings, compared)))
- .thenApply(back -> shards.stream().flatMap(shard -> custody.open(shard).reversed().stream())
-   .filter(new SurplusRule(custody)::hasErasedRows)
-   .filter(owed -> custody.lineage(owed).stream().noneMatch(record -> back.stream().anyMatch(record::hasRowsOf)))
-   .toList());
-}
+    public CompletableFuture<List<Obligation>> stillErased(List<Integer> shards) {
+        var returned = new ReturnedRows(sides, archive, OpenErasures.noneOf(custody));
+        return compare(presentAmong(shards))
+                .thenCompose(compared -> returned.find(shards, readings::own, new ScannedSums(job, readings, compared)))
+                .thenApply(back -> shards.stream()
+                        .flatMap(shard -> custody.open(shard).reversed().stream())
+                        .filter(new SurplusRule(custody)::hasErasedRows)
+                        .filter(owed -> custody.lineage(owed).stream()
+                                .noneMatch(record -> back.stream().anyMatch(record::hasRowsOf)))
+                        .toList());
+    }
 
-private List<Integer> presentAmong(List<Integer> shards) {
-return shards.stream().filter(shard -> shard < job.job().shardCount()).toList();
-}
+    private List<Integer> presentAmong(List<Integer> shards) {
+        return shards.stream().filter(shard -> shard < job.job().shardCount()).toList();
+    }
 
-private CompletableFuture<Map<Integer, Comparison>> compare(List<Integer> shards) {
-Map<Integer, Comparison> compared = new HashMap<>();
-return Futures.each(shards, shard -> sides.compare(shard, ScanStage.Source.NONE, archive).thenAccept(comparison -> compared.put(shard, comparison))).thenApply(done -> compared);
-}
+    private CompletableFuture<Map<Integer, Comparison>> compare(List<Integer> shards) {
+        Map<Integer, Comparison> compared = new HashMap<>();
+        return Futures.each(
+                        shards,
+                        shard -> sides.compare(shard, ScanStage.Source.NONE, archive)
+                                .thenAccept(comparison -> compared.put(shard, comparison)))
+                .thenApply(done -> compared);
+    }
 
-private CompletableFuture<Map<Integer, Found>> searchAnew(List<Integer> shards) {
-List<Integer> present = presentAmong(shards);
-return compare(present).thenCompose(compared -> {
+    private CompletableFuture<Map<Integer, Found>> searchAnew(List<Integer> shards) {
+        List<Integer> present = presentAmong(shards);
+        return compare(present)
+                .thenCompose(compared -> {
                     var known = new ScannedSums(job, readings, compared);
                     Prover owed = new Prover(
                                     shards.stream()

@@ -1,8 +1,8 @@
 package shardproof.rules.custody;
 
-import com.google.common.collect.Streams;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import java.util.List;
 import java.util.Set;
@@ -71,10 +71,15 @@ public record OpenErasures(List<Erasure> all, Custody custody) {
 
     /** Whether the record is known to lack the owed rows that the erasure takes. */
     public boolean isLeftBy(Provable record, String erasure) {
-        List<Provable> unerased = custody.lineage(custody.open(record.shard())).stream().filter(each -> precedes(each, erasure)).toList();
-Traverser<Provable> verdicts = Traverser.forGraph(each -> Iterables.filter(custody.heirsOf(each), heir -> heir.remainder() == null));
-return restsOn(record, erasure) && !precedes(record, erasure)
- && (record.remainder() != null || Streams.stream(verdicts.breadthFirst(unerased)).noneMatch(record::hasRowsOf));
+        List<Provable> unerased = custody.lineage(custody.open(record.shard())).stream()
+                .filter(each -> precedes(each, erasure))
+                .toList();
+        Traverser<Provable> verdicts =
+                Traverser.forGraph(each -> Iterables.filter(custody.heirsOf(each), heir -> heir.remainder() == null));
+        return restsOn(record, erasure)
+                && !precedes(record, erasure)
+                && (record.remainder() != null
+                        || Streams.stream(verdicts.breadthFirst(unerased)).noneMatch(record::hasRowsOf));
     }
 
     private boolean restsOn(Provable record, String erasure) {

@@ -110,7 +110,10 @@ public record SurplusRule(Custody custody) {
         Digest rows = record.digest();
         return custody.heirsOf(record).stream()
                 .filter(heir -> changes(heir, record))
-                .anyMatch(heir -> !TopUpRule.wasAccepted(heir) || heir.former().stream().anyMatch(earlier -> earlier.equals(rows)) || (rows != null && rows.count()
+                .anyMatch(heir -> !TopUpRule.wasAccepted(heir)
+                        || heir.former().stream().anyMatch(earlier -> earlier.equals(rows))
+                        || (rows != null
+                                && rows.count()
                                         >= heir.digest().count()
                                                 + (heir.isReadAs(record.terms(), record.hashKey()) ? 0 : 1)));
     }
