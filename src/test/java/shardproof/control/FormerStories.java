@@ -62,6 +62,13 @@ record FormerStories(Path saved, Path scratch) {
             lose(site, 5);
             mend(site, 5);
         });
+        tell("released-top-up-mended-in-vain", "released", site -> {
+            site.putLate(1);
+            site.gate(true, null);
+            site.delete("source");
+            lose(site, 5);
+            mend(site, 5);
+        });
         tell("shelved", "source-kept", site -> {
             eraseAndDelete(site, 5);
             IntStream.range(100, 132).forEach(site::erase);

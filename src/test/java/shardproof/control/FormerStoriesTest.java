@@ -74,6 +74,7 @@ class FormerStoriesTest {
     @CsvSource({
         "mended-beside-closed-erasure, two accounts",
         "mended-in-vain, changed nothing",
+        "released-top-up-mended-in-vain, changed nothing",
         "mixed-acceptances, two accounts",
         "mixed-withdrawal, its withdrawal",
         "shelved-twin, its repeat"
@@ -145,6 +146,13 @@ class FormerStoriesTest {
         open(story);
 
         assertThat(release(null)).isNull();
+        passes();
+    }
+
+    @Test
+    void theFirstAuditDoubtsNoShelvedActThatItHasRead() throws IOException {
+        open("shelved");
+
         passes();
     }
 

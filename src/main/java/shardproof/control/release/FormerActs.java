@@ -36,7 +36,9 @@ public final class FormerActs {
                     custody,
                     session.ledger.custodies());
             return (chain.whole() && !session.state().temporary() ? keep(session, custody, found) : Futures.done())
-                    .thenApply(kept -> found);
+                    .thenApply(kept -> found.stream()
+                            .filter(each -> !chain.whole() || each.doubt().sign() != Doubt.Sign.UNREAD)
+                            .toList());
         });
     }
 

@@ -19,6 +19,7 @@ public record Doubt(Sign sign, @Nullable String act) {
         IGNORED("it changed nothing, although it may have been meant to owe restored rows again", true),
         UNDONE("a restore has brought its withdrawal to a ledger that may have closed it", true),
         REUSED("a restore may have mixed up two verdicts", true),
+        POSSIBLY_IGNORED("an erasure that changed nothing may have been meant to owe restored rows again", false),
         POSSIBLY_UNDONE("a bundle does not show that its withdrawal took effect", false),
         POSSIBLY_REUSED("the history does not rule out a restore that mixed up two verdicts", false),
         UNKNOWN_READING("it was announced under a job that is not kept here", false),

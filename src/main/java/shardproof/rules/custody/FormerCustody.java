@@ -8,6 +8,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import shardproof.certificate.ActRecord;
+import shardproof.certificate.BadEvidenceException;
 import shardproof.rules.TopUp;
 import shardproof.rules.custody.Doubt.Sign;
 
@@ -80,20 +82,36 @@ public record FormerCustody(Restored restored, Set<String> witnessed, long homes
     /** An acceptance of restored rows recorded nothing if 0.7.0 passed them anyway. Such an act names no obligation or shard. */
     private static List<Doubt> ignored(Custody custody, Obligation owed) {
         if (custody.lineage(owed).stream().allMatch(record -> record.remainder() == null)
-                || !new UnmarkedRecords(custody, owed.shard()).passedMoreThanAccepted()) {
+                || !new UnmarkedRecords(custody, owed.shard()).passedMoreThanAccepted(true)) {
             return List.of();
         }
-        boolean shelved = !custody.actVolumes().isEmpty();
-        return custody.acts().stream()
+        List<Act> idle = custody.acts().stream()
                 .filter(act -> act.type() == Act.Type.ERASE)
                 .dropWhile(act -> !names(act, custody, owed.shard()))
                 .filter(act -> act.obligations().isEmpty())
-                .map(act -> new Doubt(Sign.IGNORED, act.id()))
-                .findFirst()
-                .or(() -> Optional.of(new Doubt(Sign.RIVALS, lastErasure(custody, owed.shard())))
-                        .filter(_ -> shelved))
-                .stream()
                 .toList();
+        if (idle.isEmpty() && custody.actVolumes().isEmpty()) {
+            return List.of();
+        }
+        Optional<Act> ofShards =
+                idle.stream().filter(FormerCustody::selectsNoColumn).findFirst();
+        // Daily erasures of tenants without rows look the same, and top-ups are common.
+        if (ofShards.isEmpty() && !new UnmarkedRecords(custody, owed.shard()).passedMoreThanAccepted(false)) {
+            return List.of(new Doubt(Sign.POSSIBLY_IGNORED, null));
+        }
+        return List.of(
+                idle.isEmpty()
+                        ? new Doubt(Sign.RIVALS, lastErasure(custody, owed.shard()))
+                        : new Doubt(
+                                Sign.IGNORED, ofShards.orElse(idle.getFirst()).id()));
+    }
+
+    private static boolean selectsNoColumn(Act erasure) {
+        try {
+            return ActRecord.parse(erasure.statement()).columns().isEmpty();
+        } catch (BadEvidenceException e) {
+            return true;
+        }
     }
 
     /** A withdrawal that came in a bundle left the remainders standing, if the ledger had closed its erasure by then. */

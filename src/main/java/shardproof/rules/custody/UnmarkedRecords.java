@@ -82,14 +82,14 @@ final class UnmarkedRecords {
     }
 
     /** Whether 0.7.0 passed more rows than an acceptance had left: by a digest that it had passed over, or for lack of a release. */
-    boolean passedMoreThanAccepted() {
+    boolean passedMoreThanAccepted(boolean byEarlierRelease) {
         boolean released = open.stream().anyMatch(owed -> owed.kind() == Obligation.Kind.RELEASE);
         for (Heir accepted :
                 Iterables.filter(heirs, heir -> TopUpRule.wasAccepted(heir) || isRestingAcceptance(custody, heir))) {
             Set<String> replaced = released ? accepted.of() : Set.of();
             Set<String> since =
                     custody.lineage(accepted).stream().map(Provable::rowsId).collect(Collectors.toSet());
-            if (custody.lineage(bases).stream()
+            if (custody.lineage(byEarlierRelease ? open : bases).stream()
                     .filter(record -> !replaced.contains(record.id()) && !since.contains(record.rowsId()))
                     .flatMap(record -> Stream.ofNullable(record.digest()))
                     .anyMatch(rows -> rows.count() >= accepted.digest().count())) {
