@@ -56,7 +56,7 @@ class PasswordsTest {
                 """.formatted(archive));
         Path state = root.resolve("state");
         assertThat(Result.run("verify", job, "--state", state).expect(2).err())
-                .containsAnyOf("s3:/", "no URL")
+                .contains(archive.contains("profile") ? "no URL" : "s3:/")
                 .doesNotContain("ter2");
         assertThat(Result.run("jobs", "--state", state).out()).doesNotContain("leaky");
     }
