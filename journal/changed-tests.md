@@ -117,6 +117,7 @@ A model that had changed none of them read each replacement, and accepted it.
 | `ControlPlaneLoadTest` | A gate now lists other tables' archives. Its own requests keep their bound of 400, and the others' must be exactly 122. Against 0.7.0, the sum is [a raised limit](no-guess-at-the-gate.md). |
 | `RestoreRuleTest.soItDoesAfterAFurtherErasure`, an expected failure | It demanded that a join drops a stale remainder. The upgrade refuses instead, which `FormerStoriesTest` shows on a real ledger of 0.7.0. |
 | The expected failure for a restored hash key | It demanded a new key at every restore. `StolenKeyTest` demands one only under `--key-stolen`. |
+| The random operator's oracle | It now lets an erasure stay open while an overlapping one is, and lets the gate refuse the export of an erased late row. Both follow documented rules and excuse no pass, but the first is wider than it need be. |
 | `SupersededNodesTest` | It [took the first node's log for the newest](bugs/superseded-node-drops-recover-in-silence.md). |
 
 `MonthlyWavesTest` failed twice, each time by exactly one file that was fetched again. I blamed load, a repeated request and a straggler's copy in turn, and all three were wrong. The archive's index takes one absent key in 45,000
