@@ -352,6 +352,28 @@ class OutdatedRowsTest extends OnErasures {
         fails();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOpenErasureLetsNoTopUpWithAnothersErasedRowPass(boolean erased) throws Exception {
+        releaseAll();
+        writeLate(6, 1);
+        writeLate(0, 4);
+        site.verify();
+        if (erased) {
+            erase(tenants(6));
+            site.move("archive/workspace=6", "backup");
+            audit();
+        }
+        erase(tenants(1));
+        if (erased) {
+            site.move("backup", "archive/workspace=6");
+        }
+
+        site.verify();
+
+        assertThat(site.release(0, null).code() != null).as("refused").isEqualTo(erased);
+    }
+
     @Test
     void aKeptSourceWithALateRowProvesNoAcceptedRow() throws Exception {
         site.verifyAndRelease();

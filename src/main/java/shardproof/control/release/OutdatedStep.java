@@ -13,10 +13,7 @@ record OutdatedStep(Candidates candidates) {
         JobState job = candidates.before;
         var surplus = new SurplusRule(job.custody());
         for (int shard : candidates.shards()) {
-            // An erasure that closes also outdates a sound top-up whose late rows another, open one hides.
-            boolean mayBeHidden = candidates.standing(shard).source().topUp() != null
-                    && !job.custody().erasures().isEmpty();
-            if (!job.custody().open(shard).isEmpty() && !mayBeHidden) {
+            if (!job.custody().open(shard).isEmpty()) {
                 Obligation added = job.obligation("", Obligation.Kind.CHECK, shard, Set.of());
                 // A repeated release owes no more than the first one does.
                 if (surplus.isOutdated(added)
