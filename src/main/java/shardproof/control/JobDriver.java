@@ -83,6 +83,10 @@ final class JobDriver {
                 || !state.revision().equals(session.revision)) {
             return;
         }
+        if (session.precedence.isLull()) {
+            session.alarms.after(1).thenRun(this::resume);
+            return;
+        }
         Verification started = new Verification(session, detector, runs, session.precedence.ticket());
         verification = started;
         room.during(() -> started.run(ErasureUpkeep::after))
@@ -146,7 +150,7 @@ final class JobDriver {
 
     private boolean isDue(Collection<JobDriver> all) {
         long period = session.environment.relistTicks();
-        if (period == 0 || ticksSinceListing < period) {
+        if (period == 0 || ticksSinceListing < period || session.precedence.isLull()) {
             return false;
         }
         return ticksSinceListing >= period + GATHERING_TICKS

@@ -8,7 +8,6 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +24,7 @@ import shardproof.control.runtime.Stakes;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.ListingSnapshot;
 import shardproof.control.tasks.Session;
+import shardproof.job.Locations;
 import shardproof.ledger.Command;
 import shardproof.ledger.CustodyCommand;
 import shardproof.ledger.Fence;
@@ -42,10 +42,13 @@ import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Proofs;
 
 /**
- * Holds the candidates against every obligation in the ledger, and records an obligation for each that passes. The ledger
- * takes that record only if no obligation has arrived meanwhile, so any that does is tested too, and the record sent again.
+ * Holds the candidates against every obligation in the ledger, and records an obligation for each that passes. Before that,
+ * it repeats each test whose {@link Premises} have changed. The ledger takes the record only if no obligation has arrived since.
  */
 final class CustodyStep {
+    /** Compaction voids verdicts too, and may never pause. After so many repeats, nobody begins to look for more changes. */
+    private static final int REPEATS_BEFORE_LULL = 3;
+
     private final Candidates candidates;
     private final Session session;
     private final Request.Check request;
@@ -56,17 +59,22 @@ final class CustodyStep {
     private final StaleLists lists;
     private final DatabaseStep databases;
 
-    private final TestedObligations tested;
+    private final Supplier<CompletableFuture<?>> archiveTests;
     private final Precedence.Ticket ticket;
-    private final Set<String> searched = new HashSet<>();
+
     private final Map<Integer, Set<String>> tablesByShard = new HashMap<>();
 
-    CustodyStep(Candidates candidates, DatabaseStep databases) {
+    private Premises tested = Premises.NONE;
+    private int outdated;
+
+    /** {@code archiveTests} hold the job's own archive against its store and its sources. */
+    CustodyStep(Candidates candidates, DatabaseStep databases, Supplier<CompletableFuture<?>> archiveTests) {
+        this.archiveTests = archiveTests;
         this.databases = databases;
         this.candidates = candidates;
         session = candidates.session;
         request = candidates.request;
-        tested = new TestedObligations(session.ledger);
+
         ticket = session.precedence.ticket();
         tables = new TableNames(session);
         moves = new HomeMoves(candidates);
@@ -76,37 +84,49 @@ final class CustodyStep {
     }
 
     /** Finds the table names that the new obligations are to record. */
-    CompletableFuture<?> nameTables() {
-        return Futures.each(candidates.shards(), shard -> {
-            Set<String> known = candidates.before.custody().open(shard).stream()
-                    .filter(owed -> candidates.certificate(shard).equals(owed.certificate()))
-                    .flatMap(owed -> Stream.ofNullable(owed.tables()))
-                    .findFirst()
-                    .orElse(null);
-            return candidates.objectIfFailed(
-                    List.of(shard),
-                    (known != null
-                                    ? completedFuture(known)
-                                    : tables.ofBothSides(candidates.basis(shard), session.job.archivePath()))
-                            .thenAccept(names -> tablesByShard.put(shard, names)));
-        });
+    private CompletableFuture<?> nameTables() {
+        return Futures.each(
+                Sets.difference(candidates.shards(), tablesByShard.keySet()).immutableCopy(), shard -> {
+                    Set<String> known = candidates.before.custody().open(shard).stream()
+                            .filter(owed -> candidates.certificate(shard).equals(owed.certificate()))
+                            .flatMap(owed -> Stream.ofNullable(owed.tables()))
+                            .findFirst()
+                            .orElse(null);
+                    return candidates.objectIfFailed(
+                            List.of(shard),
+                            (known != null
+                                            ? completedFuture(known)
+                                            : tables.ofBothSides(candidates.basis(shard), session.job.archivePath()))
+                                    .thenAccept(names -> tablesByShard.put(shard, names)));
+                });
     }
 
-    /** Tests the obligations that are new since the last call, or whose test is outdated. */
+    /** Runs the tests that are due. */
     CompletableFuture<Void> inspect() {
         if (candidates.shards().isEmpty()) {
             return Futures.done();
         }
-        Set<String> untested = tested.takeUntested();
+        Premises now = new Premises(session.ledger);
+        Premises.Due due = due(now);
+        tested = now;
         Owing owing = new Owing(session.ledger);
-        List<Obligation> covering =
-                owing.all().stream().filter(owed -> searched.add(owed.id())).toList();
+        List<Obligation> covering = owing.all().stream()
+                .filter(owed -> due.covers().contains(owed.id()))
+                .toList();
         Map<Obligation, List<Home>> open = new LinkedHashMap<>(owing.open());
         owing.all().stream().filter(Obligation::isBlank).forEach(blank -> open.put(blank, List.of(blank.home())));
+        Set<String> untested = Sets.union(due.records(), due.homes());
         open.keySet().removeIf(owed -> !untested.contains(owed.id()));
-        return candidates.objectIfFailed(
-                candidates.shards(),
-                new ClearedFileStep(candidates).inspect(covering).thenCompose(done -> lastCopies.inspect(owing, open)));
+        moves.forget(due);
+        new OutdatedStep(candidates).inspect();
+        return CompletableFuture.allOf(
+                due.archive() ? archiveTests.get() : Futures.done(),
+                nameTables()
+                        .thenCompose(named -> candidates.objectIfFailed(
+                                candidates.shards(),
+                                new ClearedFileStep(candidates)
+                                        .inspect(covering)
+                                        .thenCompose(done -> lastCopies.inspect(owing, open)))));
     }
 
     /** Finds the obligations that a release of these shards moves. It may read the whole archive, so it comes before the listing. */
@@ -184,11 +204,22 @@ final class CustodyStep {
     /** A gate ends only with its caller, so it goes on even when its precedence has run out. */
     private CompletableFuture<Void> repeat(ListingSnapshot listing, Supplier<List<Request.Claim>> passing) {
         ticket.overtaken();
+        if (isOutdated() && ++outdated >= REPEATS_BEFORE_LULL) {
+            ticket.askForLull();
+        }
         return attempt(listing, passing);
     }
 
     private boolean isOutdated() {
-        return !candidates.shards().isEmpty() && tested.anyOutdated();
+        return !candidates.shards().isEmpty()
+                && due(new Premises(session.ledger)).any();
+    }
+
+    private Premises.Due due(Premises now) {
+        return now.dueSince(
+                tested,
+                Locations.topFolder(session.job.archivePath()),
+                id -> lastCopies.reliesOnHomeOf(id) || moves.reliesOnHomeOf(id));
     }
 
     /** Comes after every other fact, since a run or a gate can outlast a recovery, whose ledger would lack this record. */

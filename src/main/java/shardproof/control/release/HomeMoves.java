@@ -51,6 +51,17 @@ final class HomeMoves {
         session = candidates.session;
     }
 
+    /** Has the next search look again for what these tests concern. */
+    void forget(Premises.Due due) {
+        searched.removeAll(due.records());
+        found.keySet().removeAll(due.records());
+        staysAtHome.rowKeySet().removeAll(Sets.union(due.records(), due.homes()));
+    }
+
+    boolean reliesOnHomeOf(String id) {
+        return staysAtHome.row(id).containsValue(true);
+    }
+
     /** The new homes, by id, of the obligations that a release of these shards moves. */
     CompletableFuture<Map<String, Home>> ofRelease(Owing owing, Collection<Integer> shards) {
         Waivers waivers = session.state().custody().waivers();

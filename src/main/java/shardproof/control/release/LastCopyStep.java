@@ -12,6 +12,7 @@ import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,6 +49,8 @@ final class LastCopyStep {
 
     /** By id, why an obligation's rows may not last at its home. */
     private final Map<String, String> fleeting = new HashMap<>();
+
+    private final Set<String> foundAtHome = new HashSet<>();
 
     /** By shard, what a waiver puts at risk. */
     private final ListMultimap<Integer, Risk> waived = ArrayListMultimap.create();
@@ -86,6 +89,7 @@ final class LastCopyStep {
 
     /** Holds each candidate's source against these obligations. */
     CompletableFuture<?> inspect(Owing owing, Map<Obligation, List<Home>> obligations) {
+        obligations.keySet().forEach(owed -> foundAtHome.remove(owed.id()));
         Map<Job.Source, List<Integer>> byExport = candidates.shards().stream()
                 .collect(Collectors.groupingBy(candidates::export, LinkedHashMap::new, Collectors.toList()));
         List<Alike> alike = group(owing, obligations);
@@ -100,6 +104,10 @@ final class LastCopyStep {
                 .distinct()
                 .forEach(risk -> risk.obligations().forEach(owed -> found.putAll(owed, risk.columns())));
         return found;
+    }
+
+    boolean reliesOnHomeOf(String id) {
+        return foundAtHome.contains(id);
     }
 
     /** The ids that a waiver for this shard has to name. */
@@ -193,6 +201,7 @@ final class LastCopyStep {
                 .provedApart(owing, asking, without)
                 .thenCompose(found -> {
                     Set<String> proved = found.lasting();
+                    foundAtHome.addAll(proved);
                     fleeting.putAll(found.fleeting());
                     // Files may always have lacked an optional column, or have another unit by now. Then the new
                     // archive has all that was owed.

@@ -3,6 +3,7 @@ package shardproof.control.release;
 import java.util.Set;
 import shardproof.ledger.JobState;
 import shardproof.rules.custody.AuditRule;
+import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.SurplusRule;
@@ -11,13 +12,14 @@ import shardproof.rules.custody.SurplusRule;
 record OutdatedStep(Candidates candidates) {
     void inspect() {
         JobState job = candidates.before;
-        var surplus = new SurplusRule(job.custody());
+        Custody custody = candidates.session.state().custody();
+        var surplus = new SurplusRule(custody);
         for (int shard : candidates.shards()) {
-            if (!job.custody().open(shard).isEmpty()) {
+            if (!custody.open(shard).isEmpty()) {
                 Obligation added = job.obligation("", Obligation.Kind.CHECK, shard, Set.of());
                 // A repeated release owes no more than the first one does.
                 if (surplus.isOutdated(added)
-                        && ProofRule.releasesRepeatedBy(added, job.custody()).isEmpty()) {
+                        && ProofRule.releasesRepeatedBy(added, custody).isEmpty()) {
                     candidates.object(shard, AuditRule.asBeforeAnErase(shard));
                 }
             }

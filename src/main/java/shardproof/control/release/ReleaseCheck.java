@@ -76,7 +76,10 @@ public final class ReleaseCheck {
         storage = new StorageStep(candidates);
         deletable = new DeletableStep(candidates);
         databases = new DatabaseStep(candidates, patience, detector.surveys);
-        custody = new CustodyStep(candidates, databases);
+        custody = new CustodyStep(
+                candidates,
+                databases,
+                () -> CompletableFuture.allOf(storage.inspect(), new TwinStep(candidates).inspect()));
     }
 
     /** A check for a run, which no caller has to wait for. */
@@ -152,15 +155,8 @@ public final class ReleaseCheck {
     }
 
     private CompletableFuture<?> beforeListing() {
-        new OutdatedStep(candidates).inspect();
         return CompletableFuture.allOf(
-                manifests.inspect(),
-                storage.inspect(),
-                new TwinStep(candidates).inspect(),
-                confirmSources(),
-                custody.nameTables()
-                        .thenCompose(named -> custody.inspect())
-                        .thenCompose(tested -> custody.prepareMoves()));
+                manifests.inspect(), custody.inspect().thenCompose(tested -> custody.prepareMoves()), confirmSources());
     }
 
     private CompletableFuture<?> confirmSources() {

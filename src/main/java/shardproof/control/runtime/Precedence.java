@@ -34,6 +34,11 @@ public final class Precedence {
                 ahead.stream().map(ticket -> ticket.ended).toArray(CompletableFuture<?>[]::new));
     }
 
+    /** Whether no run and no timer's listing is to begin, since what they find keeps outdating a gate that has precedence. */
+    public boolean isLull() {
+        return ahead.stream().anyMatch(ticket -> ticket.needsLull);
+    }
+
     /** Notes a command that has begun again because a new revision of one of its jobs has cancelled it. */
     public <T> CompletableFuture<T> repeating(Set<String> jobs, CompletableFuture<T> command) {
         repeatsByJob.values().removeIf(CompletableFuture::isDone);
@@ -64,6 +69,7 @@ public final class Precedence {
         private final CompletableFuture<Void> ended = new CompletableFuture<>();
         private final BooleanSupplier abandoned;
         private int losses;
+        private boolean needsLull;
 
         private Ticket(BooleanSupplier abandoned) {
             this.abandoned = abandoned;
@@ -76,6 +82,11 @@ public final class Precedence {
                 watch(alarms.ticks() + LONGEST_TICKS);
             }
             return losses <= MAX_LOSSES && !ended.isDone();
+        }
+
+        /** See {@link #isLull}. */
+        public void askForLull() {
+            needsLull = true;
         }
 
         private void watch(long lastTick) {
