@@ -12,10 +12,10 @@ import org.apache.parquet.schema.MessageType;
 import shardproof.common.MemoryOutputFile;
 
 /** Writes records with parquet-java's whole writer: its levels, statistics, page indexes and Bloom filters. */
-final class LibraryWriter {
+public final class LibraryWriter {
     private LibraryWriter() {}
 
-    static byte[] write(MessageType schema, List<Group> records, Consumer<ExampleParquetWriter.Builder> settings) {
+    public static byte[] write(MessageType schema, List<Group> records, Consumer<ExampleParquetWriter.Builder> settings) {
         var file = new MemoryOutputFile();
         ExampleParquetWriter.Builder builder = ExampleParquetWriter.builder(file)
                 .withConf(new PlainParquetConfiguration())

@@ -249,14 +249,40 @@ class ReadBackTest {
     }
 
     @Test
-    @KnownBug("a filter on an uncompared column can miss rows through Parquet's own statistics")
     void theStatisticsOfAnUncomparedColumnAreChecked() throws FileFault {
-        MemorySegment file = floats(-3, -2, 2).segment();
-        var options = new ReadOptions(Map.of(), Set.of("v"), Set.of("id"), true);
+        assertThat(uncompared(floats(-3, -2, 2))).hasMessageContainingAll("column 'v'", "statistics");
+        assertThat(uncompared(floats(Double.NaN, 1, 2))).hasMessageContaining("notReadBy: [spark]");
+        assertThat(uncompared(with(longs("v", 1, null), new Statistics().setNull_count(0))))
+                .hasMessageContaining("NULL");
+        assertThat(uncompared(floats(1, -2, 2))).isNull();
+    }
 
-        assertThat(Tables.read(file, List.of(new Column("id", ColumnType.INT)), options, PathValues.NONE)
-                        .deferred())
-                .isNotNull();
+    @Test
+    void soAreThoseOfEachLeafOfANestedOne() throws FileFault {
+        MessageType schema = MessageTypeParser.parseMessageType(
+                "message m { optional group v { repeated binary tags; optional int64 typed_value; } }");
+        List<Group> records = new ArrayList<>();
+        for (long row = 0; row < 3000; row++) {
+            records.add(new SimpleGroup(schema));
+            if (row % 3 > 0) {
+                records.getLast().addGroup("v").append("tags", "a").append("tags", "b" + row).append("typed_value", row);
+            }
+        }
+        byte[] file = LibraryWriter.write(schema, records, settings -> settings.withPageRowCountLimit(700));
+        assertThat(uncompared(TestFile.segment(file))).isNull();
+        byte[] lying = Footers.edit(
+                file,
+                (footer, _) -> footer.row_groups.getFirst().columns.getLast().meta_data.statistics.setMax_value(plain(2998)));
+        assertThat(uncompared(TestFile.segment(lying))).hasMessageContainingAll("v.typed_value", "statistics");
+    }
+
+    @Test
+    void anUncomparedColumnMustBeReadableButMayHoldAnyValue() throws FileFault {
+        assertThat(uncompared(new TestFile(longs("v", 1, 2)).editValues(_ -> new byte[9])).code())
+                .isEqualTo(Code.READ_BACK);
+        assertThat(uncompared(new TestFile(ints("v", 86_400_000).as(ConvertedType.TIME_MILLIS)))).isNull();
+        assertThat(uncompared(new TestFile(ints("v", -1000).decimal(3, 1)))).isNull();
+        assertThat(uncompared(new TestFile(text("v", (Object) new byte[] {-1})))).isNull();
     }
 
     @Test
@@ -294,6 +320,16 @@ class ReadBackTest {
     private static FileFault inFolder(TestColumn column, byte[] value) throws FileFault {
         var file = new TestFile(column).segment();
         return Tables.read(file, Tables.columns(file), Tables.ARCHIVE, new PathValues(Map.of(), Map.of("v", value)))
+                .deferred();
+    }
+
+    private static FileFault uncompared(TestFile file) throws FileFault {
+        return uncompared(file.segment());
+    }
+
+    private static FileFault uncompared(MemorySegment file) throws FileFault {
+        var options = new ReadOptions(Map.of(), Set.of("v"), Set.of("id"), true);
+        return Tables.read(file, List.of(new Column("id", ColumnType.INT)), options, PathValues.NONE)
                 .deferred();
     }
 

@@ -133,6 +133,19 @@ public final class ReaderFuzzer {
         }
     }
 
+    /** Leaving its columns uncompared never spoils a sound archive file. */
+    private static void checkUncompared(MemorySegment file, List<Column> columns) {
+        var options = new ReadOptions(Map.of(), Set.copyOf(Column.names(columns)), Set.of(), true);
+        try {
+            FileFault fault = Tables.read(file, List.of(), options, PathValues.NONE).deferred();
+            if (fault != null && Tables.read(file, columns, Tables.ARCHIVE, PathValues.NONE).deferred() == null) {
+                throw fault;
+            }
+        } catch (FileFault e) {
+            throw new AssertionError("a file is refused only if its columns are uncompared", e);
+        }
+    }
+
     public static void fuzzerTestOneInput(byte[] bytes) {
         check(bytes);
     }
@@ -162,6 +175,7 @@ public final class ReaderFuzzer {
             return Outcome.REFUSED;
         }
         checkSecondRead(file, columns, rows);
+        checkUncompared(file, columns);
         List<List<String>> expected;
         try {
             expected = LibraryReader.read(bytes, columns);

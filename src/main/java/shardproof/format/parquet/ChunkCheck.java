@@ -67,6 +67,7 @@ final class ChunkCheck {
 
     private @Nullable StoredColumn column;
     private boolean totalOrder;
+    private boolean compared;
     private boolean text;
     private @Nullable Bounds precision;
     private List<PandasCast> casts = List.of();
@@ -105,18 +106,29 @@ final class ChunkCheck {
     }
 
     void open(StoredChunk newChunk, Conversion conversion, boolean inTotalOrder, List<PandasCast> pandasCasts) {
+        openUncompared(newChunk, conversion.stored(), inTotalOrder);
+        compared = true;
+        casts = pandasCasts;
+        text = conversion.stored().isText() && conversion.passesBytesOn();
+    }
+
+    /** Leaves out the checks of what only spoils the column's own values. */
+    void openUncompared(StoredChunk newChunk, StoredColumn stored, boolean inTotalOrder) {
         chunk = context.checksReadBack() && newChunk.values > 0 ? newChunk : null;
-        StoredColumn stored = conversion.stored();
         if (chunk != null && !stored.equals(column)) {
             column = stored;
             precision = Bounds.ofPrecision(stored);
         }
         totalOrder = inTotalOrder;
-        casts = pandasCasts;
-        text = stored.isText() && conversion.passesBytesOn();
+        compared = text = false;
+        casts = List.of();
         rows = 0;
         entriesSeen = 0;
         context.memory.expect(chunk == null ? 0 : Math.clamp(newChunk.bloomFilterBytes, 0, Limits.PAGE_BYTES));
+    }
+
+    boolean isCompared() {
+        return compared;
     }
 
     void release() {
@@ -219,7 +231,7 @@ final class ChunkCheck {
         if (pages.statistics != null) {
             try {
                 statistics = Claims.read(pages.statistics, stored, totalOrder, pages.values);
-                unreached.addAll(flat ? statistics.exactBounds : List.of());
+                unreached.addAll(flat && compared ? statistics.exactBounds : List.of());
             } catch (FileFault e) {
                 throw FileFault.damaged("its statistics are damaged");
             }
@@ -332,8 +344,8 @@ final class ChunkCheck {
 
     private boolean passes(Check check, StoredValues values, int count) {
         return switch (check) {
-            case PRECISION -> precision == null || precision.contains(values, count);
-            case MIDNIGHT -> !holdsMidnight(values, count);
+            case PRECISION -> !compared || precision == null || precision.contains(values, count);
+            case MIDNIGHT -> !compared || !holdsMidnight(values, count);
             case UTF8 -> !text || Utf8.isValid(values, count);
             case JSON -> !text || requireNonNull(column).meaning() != Meaning.JSON || JsonSyntax.isValid(values, count);
             case PANDAS -> casts.isEmpty() || casts.stream().allMatch(cast -> cast.keeps(values, count));

@@ -60,15 +60,25 @@ final class ChunkReader {
     /** Goes to the chunk's first page, and tells the reader's memory what it will take. It takes none yet. */
     void open(StoredChunk newChunk, Conversion conversion, boolean totalOrder, List<PandasCast> casts)
             throws FileFault {
+        check.open(newChunk, conversion, totalOrder, casts);
+        start(newChunk, conversion.stored(), conversion.expands());
+    }
+
+    /** The same for values that are only checked. */
+    void openUncompared(StoredChunk newChunk, StoredColumn stored, boolean totalOrder) throws FileFault {
+        check.openUncompared(newChunk, stored, totalOrder);
+        start(newChunk, stored, false);
+    }
+
+    private void start(StoredChunk newChunk, StoredColumn stored, boolean expanding) throws FileFault {
         chunk = newChunk;
-        column = conversion.stored();
-        expands = conversion.expands();
+        column = stored;
+        expands = expanding;
         nextPageOffset = newChunk.start;
         entriesInPages = 0;
         dictionaryPage = null;
         dictionaryLoaded = false;
         entriesLeft = 0;
-        check.open(newChunk, conversion, totalOrder, casts);
         if (hasEntries()) {
             context.memory.expect(
                     requireNonNull(page).suitsWindow(column, newChunk) ? PageWindow.BYTES : page.contentBytes);
@@ -167,7 +177,7 @@ final class ChunkReader {
         entriesLeft -= entries;
         if (entriesLeft == 0) {
             open.requireEnd();
-            if (context.checksReadBack() && open.isIrregular()) {
+            if (context.checksReadBack() && check.isCompared() && open.isIrregular()) {
                 context.deferReadBack(
                         requireNonNull(column).name(),
                         "a page breaks the rules of its encoding, so query engines cannot read it");

@@ -1,4 +1,5 @@
 package shardproof.format.parquet;
+import java.util.stream.IntStream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -43,12 +44,23 @@ record ColumnPlanner(Schema schema, Writer writer, ReadOptions options, Set<Stri
                     binding, options.side().readersAmong(binding.format().engines()), schema, writer, columns);
         }
         EngineChecks checks = new EngineChecks(options.side().readersAmong(List.of(QueryEngine.SPARK)), schema);
-        for (Field field : compared(columns)) {
-            for (int leaf = field.firstLeaf(); leaf < field.endLeaf(); leaf++) {
-                checks.watch(leaf, ValueTrap.inFolder(schema.leaves().get(leaf), writer));
-            }
+        for (int leaf = 0; leaf < schema.leaves().size(); leaf++) {
+            checks.watch(leaf, ValueTrap.inFolder(schema.leaves().get(leaf), writer));
         }
         return checks;
+    }
+
+    /** In a table's file, that includes a column which the table lacks, since gaining it would change no file. */
+    List<UncomparedLeaf> uncomparedLeaves(List<Column> columns) throws FileFault {
+        if (!options.archive() || options.ignoresOthers()) {
+            return List.of();
+        }
+        List<Field> compared = compared(columns);
+        return schema.columns().stream()
+                .filter(field -> compared.stream().noneMatch(field::isAt))
+                .flatMap(field -> IntStream.range(field.firstLeaf(), field.endLeaf())
+                        .mapToObj(leaf -> new UncomparedLeaf(leaf, field.isLeaf() && !field.isRepeated())))
+                .toList();
     }
 
     /** Why the job may not compare one of these columns, though earlier releases read it. */

@@ -31,6 +31,7 @@ public final class ParquetReader implements RowReader {
             ColumnPlanner planner,
             List<ColumnPlan> plans,
             List<RepeatedIndex> repeatedIndexes,
+            List<UncomparedLeaf> uncompared,
             @Nullable FileFault unsupportedFault,
             @Nullable FileFault readBackFault,
             @Nullable EngineChecks engines) {}
@@ -150,6 +151,10 @@ public final class ParquetReader implements RowReader {
                         repeated.check(footer, index, firstRow, context);
                     }
                     rowGroup.read(new RowGroupReader.Place(footer, index, firstRow, planned.plans, path), choice, sink);
+                    Footer.RowGroup group = footer.rowGroups().get(index);
+                    for (UncomparedLeaf leaf : planned.uncompared) {
+                        leaf.check(footer, group, context);
+                    }
                     rows += rowsInGroup;
                 }
                 firstRow += rowsInGroup;
@@ -199,6 +204,7 @@ public final class ParquetReader implements RowReader {
                 planner,
                 plans,
                 planner.repeatedIndexes(columns),
+                planner.uncomparedLeaves(columns),
                 unsupported,
                 engines == null ? null : planner.readBackFault(columns, engines),
                 engines));

@@ -1,4 +1,6 @@
 package shardproof.format.parquet;
+import java.util.HashMap;
+import java.util.Map;
 
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
@@ -28,7 +30,7 @@ final class ReadContext implements AutoCloseable {
     private boolean archive;
     private boolean checksReadBack;
     private @Nullable FileFault deferred;
-    private @Nullable ChunkReader spareReader;
+    private final Map<Boolean, ChunkReader> spareReaders = new HashMap<>();
 
     ReadContext(MemoryBudget budget) {
         memory = new Memory(budget);
@@ -40,10 +42,9 @@ final class ReadContext implements AutoCloseable {
         deferred = null;
     }
 
-    /** For a look at one flat column between two row groups. */
-    ChunkReader spareReader() {
-        spareReader = spareReader != null ? spareReader : new ChunkReader(this, true);
-        return spareReader;
+    /** For a look at one leaf between two row groups. */
+    ChunkReader spareReader(boolean flat) {
+        return spareReaders.computeIfAbsent(flat, _ -> new ChunkReader(this, flat));
     }
 
     boolean isArchive() {

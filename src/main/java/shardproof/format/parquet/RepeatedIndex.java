@@ -18,7 +18,7 @@ record RepeatedIndex(PandasNote.RangeIndex index, ColumnPlan.Flat column) {
             throw differs();
         }
         Footer.RowGroup group = footer.rowGroups().get(rowGroup);
-        ChunkReader chunk = context.spareReader();
+        ChunkReader chunk = context.spareReader(true);
         try {
             chunk.open(group.chunks().get(column.leaf()), column.conversion(), false, List.of());
             for (long done = 0; done < group.rows(); ) {

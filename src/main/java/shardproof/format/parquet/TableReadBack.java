@@ -1,4 +1,5 @@
 package shardproof.format.parquet;
+import java.util.BitSet;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -23,6 +24,7 @@ final class TableReadBack extends EngineChecks {
 
     private final Writer writer;
     private final TableMatch match;
+    private final BitSet paired = new BitSet();
 
     private @Nullable FileFault schemaFault;
 
@@ -34,6 +36,9 @@ final class TableReadBack extends EngineChecks {
         match = new TableMatch(binding, schema);
         for (Column column : columns) {
             find(column.name(), match.fieldOf(column), schema.columns());
+        }
+        for (int leaf = paired.nextClearBit(0); leaf < schema.leaves().size(); leaf = paired.nextClearBit(leaf + 1)) {
+            watch(leaf, ValueTrap.ofFilters(format, schema.leaves().get(leaf), writer));
         }
     }
 
@@ -98,6 +103,7 @@ final class TableReadBack extends EngineChecks {
                             "a date was promoted to a timestamp; have an engine rewrite the file")
                     .inColumn(field.name());
         }
+        paired.set(stored.firstLeaf());
         watch(stored.firstLeaf(), ValueTrap.inTable(format, field.type(), leaf, writer));
         boolean onlyNulls = leaf.meaning() == StoredColumn.Meaning.OTHER
                 && stored.element().isSetLogicalType()

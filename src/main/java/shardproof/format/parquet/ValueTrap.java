@@ -76,6 +76,17 @@ record ValueTrap(Misreading misreading, Test test) {
         return traps;
     }
 
+    /** Those of a table's uncompared leaf, whose values may be misread as long as no filter on it misses a row. */
+    static List<ValueTrap> ofFilters(TableSettings.Format format, StoredColumn leaf, Writer writer) {
+        ColumnType type = leaf.meaning().natural;
+        return type == null || leaf.repetition() > 0
+                ? List.of()
+                : inTable(format, type, leaf, writer).stream()
+                        .filter(trap -> trap.misreading != Misreading.FAR_INT96
+                                && trap.misreading != Misreading.LEGACY_CALENDAR)
+                        .toList();
+    }
+
     private static boolean countsDays(StoredColumn leaf) {
         return leaf.meaning() == StoredColumn.Meaning.DATE || leaf.meaning() == StoredColumn.Meaning.TIMESTAMP;
     }

@@ -113,7 +113,7 @@ final class TableRows implements RowSource {
     private @Nullable FileFault check(
             FileContent bytes, List<Column> columns, ReadOptions options, RowReader.RowGroups groups) throws FileFault {
         try (RowReader reader = new ParquetReader(columns)) {
-            ReadOptions plain = new ReadOptions(options.side().ofEngines(), Set.of(), true);
+            ReadOptions plain = new ReadOptions(options.side().ofEngines(), Set.of(), true).ignoringOthers();
             RowReader.BatchSink everyColumn = batch -> {
                 for (int column = 0; column < columns.size(); column++) {
                     batch.takeValues(column);
