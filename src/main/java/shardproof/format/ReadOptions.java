@@ -15,7 +15,6 @@ import shardproof.job.SideSettings;
  * @param optional the job's columns that are NULL in a file that lacks them
  * @param archive whether the files are the archive's. They are checked for what would make a query engine hide or
  *     change a row, and what an earlier release accepted is still read, with a deferred fault.
- * @param ignoresOthers whether the files may hold any further columns
  * @param holdsLaterRows whether the files may hold rows outside the job's range, which may follow a later schema
  * @param table for a table's data file, how its columns are found, in place of the names
  */
@@ -24,18 +23,27 @@ public record ReadOptions(
         Set<String> optional,
         boolean archive,
         Meanings meanings,
-        boolean ignoresOthers,
+        Look look,
         boolean holdsLaterRows,
         @Nullable TableBinding table) {
     /** The files hold exactly the job's columns. */
     public static final ReadOptions PLAIN = new ReadOptions(SideSettings.NONE, Set.of(), false);
+
+    /** Which of a file's columns a reader has. */
+    public enum Look {
+        /** All that the job compares. The others must be named as uncompared. */
+        WHOLE,
+        SOME_COLUMNS,
+        /** Some that the job does not compare, and so may have any type. */
+        UNCOMPARED
+    }
 
     public ReadOptions {
         optional = Set.copyOf(optional);
     }
 
     public ReadOptions(SideSettings side, Set<String> optional, boolean archive) {
-        this(side, optional, archive, Meanings.TODAY, false, false, null);
+        this(side, optional, archive, Meanings.TODAY, Look.WHOLE, false, null);
     }
 
     public ReadOptions(Map<String, String> names, Set<String> uncompared, Set<String> optional, boolean archive) {
@@ -50,26 +58,36 @@ public record ReadOptions(
                 Set.copyOf(job.optional()),
                 archive,
                 Meanings.TODAY,
-                false,
+                Look.WHOLE,
                 archive && job.range() != null,
                 null);
     }
 
     public ReadOptions with(Meanings other) {
-        return new ReadOptions(side, optional, archive, other, ignoresOthers, holdsLaterRows, table);
+        return new ReadOptions(side, optional, archive, other, look, holdsLaterRows, table);
     }
 
     /** For a reader with other columns than the job's. */
     public ReadOptions withColumns(SideSettings settings, Set<String> mayLack) {
-        return new ReadOptions(settings, mayLack, archive, meanings, ignoresOthers, holdsLaterRows, table);
+        return new ReadOptions(settings, mayLack, archive, meanings, look, holdsLaterRows, table);
     }
 
     public ReadOptions inTable(TableBinding binding) {
-        return new ReadOptions(side, optional, archive, meanings, ignoresOthers, holdsLaterRows, binding);
+        return new ReadOptions(side, optional, archive, meanings, look, holdsLaterRows, binding);
     }
 
     /** For a look at only some of the job's columns. */
     public ReadOptions ignoringOthers() {
-        return new ReadOptions(side, optional, archive, meanings, true, holdsLaterRows, table);
+        return new ReadOptions(side, optional, archive, meanings, Look.SOME_COLUMNS, holdsLaterRows, table);
+    }
+
+    /** For a look at an archive's columns in their own types, to hold them to what its table claims. */
+    public ReadOptions forClaims(Look other) {
+        return new ReadOptions(side.ofEngines(), Set.of(), true, Meanings.TODAY, other, false, null);
+    }
+
+    /** Whether the files may hold any further columns, which are left unread. */
+    public boolean ignoresOthers() {
+        return look != Look.WHOLE;
     }
 }

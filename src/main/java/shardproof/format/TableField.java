@@ -53,6 +53,10 @@ public record TableField(
     /** No file's field has this id. */
     public static final int NO_ID = -1;
 
+    /** Every variant that is not NULL has this part, which has no id in any file. */
+    public static final TableField VARIANT_METADATA =
+            new TableField("metadata", -2, List.of("metadata"), ColumnType.BYTES, 0, 0, null, List.of());
+
     public TableField {
         storedNames = List.copyOf(requireNonNullElse(storedNames, List.of()));
         children = List.copyOf(requireNonNullElse(children, List.of()));

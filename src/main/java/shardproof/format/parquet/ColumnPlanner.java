@@ -68,7 +68,7 @@ record ColumnPlanner(Schema schema, Writer writer, ReadOptions options, Set<Stri
     FileFault unsupportedFault(List<Column> columns) throws FileFault {
         for (Field field : compared(columns)) {
             String type = writer.uncomparable().get(field.name());
-            if (type != null) {
+            if (type != null && options.look() != ReadOptions.Look.UNCOMPARED) {
                 return UncomparableTypes.fault(field.name(), type);
             }
         }

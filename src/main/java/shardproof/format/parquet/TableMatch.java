@@ -70,7 +70,7 @@ final class TableMatch {
     }
 
     private boolean matches(TableField field, Field stored) {
-        if (byId) {
+        if (byId && field.id() != TableField.VARIANT_METADATA.id()) {
             return stored.element().isSetField_id() && stored.element().field_id == field.id() && field.id() >= 0;
         }
         return binding.match() == Match.NAMES

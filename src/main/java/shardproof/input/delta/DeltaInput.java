@@ -63,10 +63,14 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
 
     @Override
     public Snapshot<LogPiece> snapshot() throws IOException {
+        CheckpointHint hint = CheckpointHint.read(folder());
         TableFolder folder = folder();
         LogSegment segment = LogSegment.latest(folder);
         DeltaState state = new DeltaState(folder, segment);
         state.table(folder).bind(projection);
+        if (hint != null) {
+            hint.requireTrueOf(folder, state);
+        }
         Version version = new Version(segment.version(), segment.checkpointVersion(), segment.digest());
         List<LogPiece> parts = new ArrayList<>(List.of(new LogPiece(version, null, 0, 1)));
         for (StoredFile file : state.checkpointFiles()) {

@@ -1,4 +1,9 @@
 package shardproof.input.delta;
+import tools.jackson.core.JacksonException;
+import shardproof.common.Json;
+import tools.jackson.databind.node.MissingNode;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 
 import com.google.common.collect.Iterables;
 import java.io.IOException;
@@ -23,6 +28,8 @@ import tools.jackson.databind.JsonNode;
 
 /** What all parts of one version share: its protocol and metadata, and the replay of the commits after its checkpoint. */
 final class DeltaState {
+    private static final String SIDECAR_SCHEMA = "sidecarFileSchema";
+
     private final LogSegment segment;
     private final List<StoredFile> sidecars = new ArrayList<>();
     private final Replay replay;
@@ -39,6 +46,7 @@ final class DeltaState {
     // The checkpoint's.
     private @Nullable JsonNode protocol;
     private @Nullable JsonNode metadata;
+    private JsonNode sidecarSchema = MissingNode.getInstance();
 
     DeltaState(TableFolder look, LogSegment segment) throws IOException {
         TableFolder table = look.unread();
@@ -61,6 +69,10 @@ final class DeltaState {
                     RowReader.RowGroups.ALL,
                     action -> checkpointed(table, file, action));
         }
+        if (!showsSidecars(sidecarSchema)) {
+            throw TableFaults.damaged(
+                    segment.checkpoint().getFirst().path(), "it gives its sidecars a schema by which Spark misreads them");
+        }
         for (StoredFile file : checkpointFiles()) {
             LogFiles.read(
                     table, file, LogFiles.TOMBSTONES, RowReader.RowGroups.ALL, action -> noteTombstone(file, action));
@@ -69,19 +81,17 @@ final class DeltaState {
         for (StoredFile commit : segment.commits()) {
             commits.add(read(table, commit));
         }
-        replay = new Replay(root, protocol, metadata, commits);
+        replay = new Replay(root, commits);
         long first = segment.checkpointVersion() + 1;
         for (LogSegment.Compaction compaction : segment.compactions()) {
             String path = compaction.file().path();
             Replay other = new Replay(
                     root,
-                    protocol,
-                    metadata,
                     Iterables.concat(
                             commits.subList(0, (int) (compaction.from() - first)),
                             List.of(read(table, compaction.file())),
                             commits.subList((int) (compaction.to() + 1 - first), commits.size())));
-            if (!replay.addsAs(other) || !other.table(path).readsAs(table(table))) {
+            if (!replay.addsAs(other) || !other.table(path, protocol, metadata).readsAs(table(table))) {
                 throw falseCompaction(path);
             }
             compacted.put(path, other);
@@ -97,7 +107,30 @@ final class DeltaState {
     }
 
     DeltaTable table(TableFolder folder) throws InputException {
-        return replay.table(folder.root() + LogSegment.FOLDER);
+        return replay.table(folder.root() + LogSegment.FOLDER, protocol, metadata);
+    }
+
+    JsonNode checkpointProtocol() {
+        return protocol != null ? protocol : MissingNode.getInstance();
+    }
+
+    /** Whether a copy of the checkpoint's actions, as far as it has them, gives the same table and names the same sidecars. */
+    boolean isCopiedIn(TableFolder folder, String path, JsonNode copy) {
+        try {
+            List<StoredFile> named = new ArrayList<>();
+            for (JsonNode sidecar : copy.path("sidecarFiles")) {
+                named.add(sidecarOf(folder, new FileAction(path, sidecar)));
+            }
+            List<StoredFile> own = Lists.transform(sidecars, file -> TableFolder.named(file.path(), file.size()));
+            JsonNode actions = copy.path("nonFileActions");
+            return (!copy.hasNonNull("sidecarFiles") || HashMultiset.create(named).equals(HashMultiset.create(own)))
+                    && (!actions.isArray()
+                            || (showsSidecars(actions.findPath(SIDECAR_SCHEMA))
+                                    && replay.table(path, actionOf(actions, "protocol"), actionOf(actions, "metaData"))
+                                            .readsAs(table(folder))));
+        } catch (InputException e) {
+            return false;
+        }
     }
 
     /** The files whose actions add the checkpoint's data files. */
@@ -150,11 +183,31 @@ final class DeltaState {
         protocol = action.hasNonNull("protocol") ? action.path("protocol") : protocol;
         metadata = action.hasNonNull("metaData") ? action.path("metaData") : metadata;
         if (action.hasNonNull("sidecar")) {
-            FileAction sidecar = new FileAction(file.path(), action.path("sidecar"));
-            sidecars.add(table.require(
-                    sidecar.path(table, table.root() + LogSegment.FOLDER + "_sidecars/"),
-                    sidecar.count(sidecar.action(), "sizeInBytes")));
+            StoredFile sidecar = sidecarOf(table, new FileAction(file.path(), action.path("sidecar")));
+            sidecars.add(table.require(sidecar.path(), sidecar.size()));
         }
+        if (action.hasNonNull("checkpointMetadata")) {
+            sidecarSchema = action.path("checkpointMetadata").findPath(SIDECAR_SCHEMA);
+        }
+    }
+
+    private static StoredFile sidecarOf(TableFolder table, FileAction sidecar) throws InputException {
+        return TableFolder.named(
+                sidecar.path(table, table.root() + LogSegment.FOLDER + "_sidecars/"),
+                sidecar.count(sidecar.action(), "sizeInBytes"));
+    }
+
+    private boolean showsSidecars(JsonNode schemaText) {
+        try {
+            return sidecars.isEmpty() || CheckpointSchema.shows(Json.MAPPER.readTree(schemaText.asString("")), checkpointProtocol(), false);
+        } catch (JacksonException e) {
+            return false;
+        }
+    }
+
+    private static @Nullable JsonNode actionOf(JsonNode actions, String kind) {
+        List<JsonNode> found = actions.valueStream().filter(action -> action.hasNonNull(kind)).toList();
+        return found.size() == 1 ? found.getFirst().path(kind) : null;
     }
 
     private void noteTombstone(StoredFile file, JsonNode action) throws InputException {

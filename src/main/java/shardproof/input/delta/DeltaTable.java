@@ -26,7 +26,7 @@ import tools.jackson.databind.JsonNode;
 /** A table's protocol and metadata, found to need nothing of a reader that this one lacks. */
 final class DeltaTable {
     private static final String COLUMN_MAPPING = "columnMapping";
-    private static final String DELETION_VECTORS = "deletionVectors";
+    static final String DELETION_VECTORS = "deletionVectors";
     private static final Set<String> READER_FEATURES = Set.of(
             COLUMN_MAPPING, DELETION_VECTORS, "timestampNtz", "typeWidening", "v2Checkpoint", "vacuumProtocolCheck");
 

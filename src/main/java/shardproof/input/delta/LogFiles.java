@@ -1,4 +1,5 @@
 package shardproof.input.delta;
+import com.google.common.collect.ObjectArrays;
 
 import static shardproof.input.table.MetadataRows.field;
 import static shardproof.row.ColumnType.INT;
@@ -38,6 +39,7 @@ final class LogFiles {
                     field("schemaString", STRING),
                     list("partitionColumns"),
                     map("configuration")),
+            field("checkpointMetadata", STRUCT, field("version", INT), map("tags")),
             field("sidecar", STRUCT, field("path", STRING), field("sizeInBytes", INT)));
 
     private static final TableField VECTOR = field(
@@ -60,17 +62,12 @@ final class LogFiles {
 
     private LogFiles() {}
 
-    /** A checkpoint's column of files, with their statistics as text and as the given struct. */
-    static List<TableField> adds(TableField parsedStatistics) {
-        return List.of(field(
-                "add",
-                STRUCT,
-                field("path", STRING),
-                field("size", INT),
-                map("partitionValues"),
-                field("stats", STRING),
-                parsedStatistics,
-                VECTOR));
+    /** A checkpoint's column of files, with their statistics as text, and with any further fields. */
+    static List<TableField> adds(TableField... further) {
+        TableField[] own = {
+            field("path", STRING), field("size", INT), map("partitionValues"), field("stats", STRING), VECTOR
+        };
+        return List.of(field("add", STRUCT, ObjectArrays.concat(own, further, TableField.class)));
     }
 
     static boolean isParquet(StoredFile file) {

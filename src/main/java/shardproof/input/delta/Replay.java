@@ -28,12 +28,8 @@ final class Replay {
     /** The actions of one file of the log. */
     record Commit(String path, List<JsonNode> actions) {}
 
-    /** Starts from the checkpoint's protocol and metadata. */
-    Replay(String root, @Nullable JsonNode protocol, @Nullable JsonNode metadata, Iterable<Commit> commits)
-            throws InputException {
+    Replay(String root, Iterable<Commit> commits) throws InputException {
         this.root = root;
-        this.protocol = protocol;
-        this.metadata = metadata;
         for (Commit commit : commits) {
             Set<FileAction.Key> own = new HashSet<>();
             for (JsonNode action : commit.actions()) {
@@ -42,11 +38,14 @@ final class Replay {
         }
     }
 
-    DeltaTable table(String log) throws InputException {
-        if (protocol == null || metadata == null) {
+    /** Takes the checkpoint's protocol and metadata. */
+    DeltaTable table(String log, @Nullable JsonNode firstProtocol, @Nullable JsonNode firstMetadata) throws InputException {
+        JsonNode lastProtocol = protocol != null ? protocol : firstProtocol;
+        JsonNode lastMetadata = metadata != null ? metadata : firstMetadata;
+        if (lastProtocol == null || lastMetadata == null) {
             throw TableFaults.damaged(log, "the log lacks the table's protocol or its metadata");
         }
-        return new DeltaTable(log, protocol, metadata);
+        return new DeltaTable(log, lastProtocol, lastMetadata);
     }
 
     /** The files that have been added, and not removed again. */

@@ -114,6 +114,13 @@ final class DataFileFacts {
             List<String> names = FieldClaim.pathOf(above, field);
             if (field.id() == TableField.NO_ID || field.type() == ColumnType.LIST || field.type() == ColumnType.MAP) {
                 bound.add(field);
+            } else if (field.children().contains(TableField.VARIANT_METADATA)) {
+                // Spark asks of a variant only whether it is NULL, and pyiceberg has none.
+                Long nulls = get(entry.file.nullValueCounts(), field.id());
+                if (nulls != null) {
+                    claims.add(new FieldClaim(FieldClaim.pathOf(names, TableField.VARIANT_METADATA), null, null, get(entry.file.valueCounts(), field.id()), nulls, null, List.of()));
+                }
+                bound.add(field);
             } else if (field.type() == ColumnType.STRUCT) {
                 bound.add(field.with(null, bind(entry, field.children(), names, claims)));
             } else {

@@ -54,17 +54,28 @@ final class IcebergSchema extends TableSchema<Types.NestedField> {
         if (own == null || (own.isNested() && initial != null)) {
             return null;
         }
-        MappedField mapped = mapping == null ? null : mapping.find(field.fieldId());
         return new TableField(
                 jobName,
                 field.fieldId(),
-                mapped == null ? List.of() : mapped.names().stream().sorted().toList(),
+                storedNames(field),
                 own,
                 width(type),
                 type instanceof Types.DecimalType decimal ? decimal.precision() : 0,
                 initial == null ? null : IcebergValues.hex(type, initial),
                 List.of(),
                 field.isRequired() ? TableField.Declared.REQUIRED : null);
+    }
+
+    @Override
+    protected @Nullable TableField standIn(Types.NestedField field) {
+        return !field.type().isVariantType()
+                ? null
+                : new TableField(field.name(), field.fieldId(), storedNames(field), ColumnType.STRUCT, 0, 0, null, List.of(TableField.VARIANT_METADATA));
+    }
+
+    private List<String> storedNames(Types.NestedField field) {
+        MappedField mapped = mapping == null ? null : mapping.find(field.fieldId());
+        return mapped == null ? List.of() : mapped.names().stream().sorted().toList();
     }
 
     private static int width(Type type) {

@@ -165,6 +165,12 @@ public record TableFolder(Store store, Listing listing, String root, Set<Read> r
         return noted(file, 0, bytes);
     }
 
+    /** Reads whichever version is there by now, of a file that writers keep replacing and that decides no row. */
+    public byte[] readLatest(StoredFile file) throws IOException {
+        requireRoom(file, file.size());
+        return store.read(file.path());
+    }
+
     public byte[] read(StoredFile file, long offset, long length) throws IOException {
         if (offset < 0 || length < 0 || length > file.size() - offset) {
             throw TableFaults.damaged(file.path(), "it ends before the part that the table names");
@@ -187,12 +193,16 @@ public record TableFolder(Store store, Listing listing, String root, Set<Read> r
     }
 
     private static byte[] allocate(StoredFile file, long length) throws InputException {
+        requireRoom(file, length);
+        return new byte[(int) length];
+    }
+
+    private static void requireRoom(StoredFile file, long length) throws InputException {
         if (length > MAX_READ_BYTES) {
             throw TableFaults.unsupported(
                     file.path(), "metadata of more than " + MAX_READ_BYTES + " bytes is not read");
         }
         MetadataBudget.PROCESS.require(file.path(), length, "have an engine expire snapshots and rewrite the metadata");
-        return new byte[(int) length];
     }
 
     /**

@@ -86,7 +86,7 @@ final class TableRows implements RowSource {
                 .toList();
         FileFault fault = read.deferredFault();
         if (fault == null && !retyped.isEmpty()) {
-            fault = check(bytes, retyped, options, groups);
+            fault = check(bytes, retyped, options.forClaims(ReadOptions.Look.SOME_COLUMNS), groups);
         }
         if (fault == null && uncompared != null && options.archive() && !options.ignoresOthers()) {
             fault = uncompared.checkUncompared(bytes, options, groups);
@@ -113,13 +113,12 @@ final class TableRows implements RowSource {
     private @Nullable FileFault check(
             FileContent bytes, List<Column> columns, ReadOptions options, RowReader.RowGroups groups) throws FileFault {
         try (RowReader reader = new ParquetReader(columns)) {
-            ReadOptions plain = new ReadOptions(options.side().ofEngines(), Set.of(), true).ignoringOthers();
             RowReader.BatchSink everyColumn = batch -> {
                 for (int column = 0; column < columns.size(); column++) {
                     batch.takeValues(column);
                 }
             };
-            return readAndCheck(bytes, reader, plain, groups, everyColumn).deferredFault();
+            return readAndCheck(bytes, reader, options, groups, everyColumn).deferredFault();
         }
     }
 
@@ -131,7 +130,7 @@ final class TableRows implements RowSource {
             fault = check(
                     bytes,
                     file.binding().fields().stream().map(TableField::column).toList(),
-                    options,
+                    options.forClaims(ReadOptions.Look.UNCOMPARED),
                     groups);
         } catch (FileFault e) {
             if (!e.liesInFile()) {

@@ -36,6 +36,11 @@ public abstract class TableSchema<F> {
     /** The field under the job's name and without its children, or null if its type cannot be read. */
     protected abstract @Nullable TableField describe(F field, String jobName);
 
+    /** For a field that cannot be read, one that is NULL in the same rows. It is needed only if engines skip files by that. */
+    protected @Nullable TableField standIn(F field) {
+        return null;
+    }
+
     /** The table's field for each of the job's columns, in their order. */
     public final List<TableField> bind(TableProjection projection, List<F> fields) throws InputException {
         SideSettings side = projection.side();
@@ -73,13 +78,17 @@ public abstract class TableSchema<F> {
                     .filter(column -> side.namesInFiles(column.name()).contains(name(field)))
                     .findFirst();
             TableField own = describe(field, name(field));
-            if (own == null || (listed.isPresent() && own.type() != ColumnType.STRUCT)) {
+            if (own == null) {
+                Optional.ofNullable(standIn(field)).ifPresent(others::add);
+                continue;
+            }
+            if (listed.isPresent() && own.type() != ColumnType.STRUCT) {
                 continue;
             }
             List<F> parts = own.type().isNested() ? children(field) : List.of();
             List<TableField> children =
                     beside(listed.map(Column::children).orElse(List.of()), SideSettings.NONE, parts);
-            if ((listed.isPresent() || children.size() == parts.size())
+            if ((own.type() == ColumnType.STRUCT || children.size() == parts.size())
                     && !(own.type().isNested() && children.isEmpty())) {
                 others.add(own.with(own.absent(), children).declaring(TableField.Declared.NOTHING));
             }

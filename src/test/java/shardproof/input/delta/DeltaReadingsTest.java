@@ -266,17 +266,14 @@ class DeltaReadingsTest {
         Result.run("verify", file, "--state", root.resolve("state")).expect(exitCode);
     }
 
-    @Test
-    void anUncomparedStructWithAVariantIsNotRead() throws Exception {
+    @ParameterizedTest
+    @CsvSource({"2,", "1, bounds"})
+    void soAreThoseOfAFieldBesideAVariant(int most, String fault) throws Exception {
         job = Inputs.withArchive(Inputs.job(delta.folder, "id int"), leavingOut("body"));
         commit(
                 "{'type': 'struct', 'fields': [{'name': 'a', 'type': 'long'}, {'name': 'v', 'type': 'variant'}]}",
-                withStatistics(delta.write("SELECT 1 AS id, {a: 2} AS body"), "{'maxValues': {'body': {'a': 2}}}"));
-
-        assertThat(TableFile.of(Inputs.splits(DeltaFolder.input(job)).getFirst())
-                        .uncompared())
-                .isNull();
-        assertReadsBack(null);
+                withStatistics(delta.write("SELECT 1 AS id, {a: 2} AS body"), "{'maxValues': {'body': {'a': " + most + "}}}"));
+        assertReadsBack(fault);
     }
 
     private static SideSettings leavingOut(String column) {
