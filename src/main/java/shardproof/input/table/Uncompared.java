@@ -1,4 +1,5 @@
 package shardproof.input.table;
+import java.util.ArrayList;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +18,16 @@ public record Uncompared(List<TableField> fields, List<FieldClaim> claims) {
     }
 
     private static List<TableField> claimed(List<TableField> fields, List<String> above, List<FieldClaim> claims) {
-        return fields.stream()
-                .map(field -> field.type() == ColumnType.STRUCT
-                        ? field.with(null, claimed(field.children(), FieldClaim.pathOf(above, field), claims))
-                        : field)
-                .filter(field -> field.type() == ColumnType.STRUCT
-                        ? !field.children().isEmpty()
-                        : claims.stream().map(FieldClaim::path).anyMatch(FieldClaim.pathOf(above, field)::equals))
-                .toList();
+        List<TableField> claimed = new ArrayList<>();
+        for (TableField field : fields) {
+            List<String> path = FieldClaim.pathOf(above, field);
+            List<TableField> parts = claimed(field.children(), path, claims);
+            if (claims.stream().map(FieldClaim::path).anyMatch(path::equals)) {
+                claimed.add(field);
+            } else if (!parts.isEmpty()) {
+                claimed.add(field.with(null, parts));
+            }
+        }
+        return claimed;
     }
 }

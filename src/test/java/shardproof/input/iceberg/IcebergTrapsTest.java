@@ -234,7 +234,7 @@ class IcebergTrapsTest {
         List<Group> records = List.of(new SimpleGroup(stored).append("id", 1L), new SimpleGroup(stored).append("id", 2L));
         records.getFirst().addGroup("body").append("a", 1L).addGroup("v").append("metadata", "\1\0\0").append("value", "\4");
         records.getLast().addGroup("body").append("a", 0L);
-        byte[] bytes = LibraryWriter.write(stored, records, settings -> settings);
+        byte[] bytes = LibraryWriter.write(stored, records, _ -> {});
         iceberg.append(DataFiles.builder(iceberg.table.spec())
                 .withPath(Files.write(folder.resolve("part.parquet"), bytes).toString())
                 .withFileSizeInBytes(bytes.length)
