@@ -1,4 +1,5 @@
 package shardproof.format;
+import java.util.Set;
 
 import com.google.common.base.Enums;
 import com.google.common.collect.Streams;
