@@ -1,4 +1,6 @@
 package shardproof.cli;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import shardproof.store.S3Server;
 
-/** The manual's recipes keep a source file that was overwritten after its release. A list has no earlier release's files. */
+/** The manual's script keeps a source file that was overwritten after its release. A list has no earlier release's files. */
 @Tag("slow")
 @Tag("tools")
 class GuardedDeletionTest {
@@ -34,19 +36,20 @@ class GuardedDeletionTest {
 
     @Test
     void onADisk() throws Exception {
-        assertOnlyTheChangedFileStays(recipe("deleting.md") + GENERATE + RELEASE + """
+        assertOnlyTheChangedFileStays(GENERATE + RELEASE + """
                 echo later > "$changed"
-                delete_files ../absent && echo passed
-                delete_files ../first
-                delete_files "$list" || echo stopped
+                delete-released ../absent && echo passed
+                delete-released ../first
+                delete-released "$list" || echo stopped
                 cat "$changed"
                 find source -name '*.parquet*' | wc -l
                 """, Map.of());
     }
 
-    @Test
-    void inABucket() throws Exception {
-        try (S3Server server = S3Server.seaweedFs()) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void inABucket(boolean ignoresConditions) throws Exception {
+        try (S3Server server = ignoresConditions ? S3Server.minio() : S3Server.seaweedFs()) {
             Map<String, String> environment = new HashMap<>(server.environment());
             environment.putAll(Map.of(
                     "AWS_CONFIG_FILE",
@@ -58,14 +61,14 @@ class GuardedDeletionTest {
                     "TOP",
                     server.root() + "source/"));
 
-            assertOnlyTheChangedFileStays(recipe("walk-through.md") + GENERATE + """
+            assertOnlyTheChangedFileStays(GENERATE + """
                     aws s3 sync --quiet source "$TOP"
                     sed -i "s#path: source/#rows: counts.csv\\n  path: $TOP#" job.yaml
                     """ + RELEASE + """
                     echo later | aws s3 cp - "$changed"
-                    delete_objects ../absent && echo passed
-                    delete_objects ../first
-                    delete_objects "$list" || echo stopped
+                    delete-released ../absent && echo passed
+                    delete-released ../first
+                    delete-released "$list" || echo stopped
                     aws s3 cp "$changed" -
                     aws s3 ls --recursive "$TOP" | grep -c parquet
                     """, environment);
@@ -75,11 +78,5 @@ class GuardedDeletionTest {
     private void assertOnlyTheChangedFileStays(String script, Map<String, String> environment) throws Exception {
         assertThat(Manual.bash(script, root, environment).expect(0).out().lines())
                 .containsExactly("stopped", "later", "1");
-    }
-
-    private static String recipe(String page) throws IOException {
-        return Manual.blocks(page).stream()
-                .filter(block -> block.matches("(?s)delete_(files|objects)\\(\\).*"))
-                .collect(joining());
     }
 }

@@ -47,7 +47,7 @@ final class Manual {
                 .compute(
                         "PATH",
                         (_, path) ->
-                                "%1$s:%1$s/tools/example:%1$s/.tools/jq/bin:%1$s/.tools/aws/bin:%1$s/.tools/postgres/bin:%2$s"
+                                "%1$s:%1$s/scripts:%1$s/tools/example:%1$s/.tools/jq/bin:%1$s/.tools/aws/bin:%1$s/.tools/postgres/bin:%2$s"
                                         .formatted(checkout, path));
         return Result.of(shell);
     }

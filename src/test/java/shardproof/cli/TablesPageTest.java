@@ -32,11 +32,13 @@ class TablesPageTest {
                         .containsSubsequence(
                                 "format: " + job,
                                 job + ": 2 VERIFIED.",
-                                "delete: s3://shardproof/exports/" + job,
+                                "\ns3://shardproof/exports/" + job,
                                 job + ": 2 VERIFIED; 2 released",
                                 job + ": 1 VERIFIED, 1 MISMATCH",
                                 job + ": 2 VERIFIED; 2 released");
             }
+            assertThat(Manual.bash("aws s3 ls --recursive s3://shardproof/", root, environment).expect(0).out())
+                    .doesNotContainPattern(" exports/.*parquet");
         } finally {
             Result.run("cluster", "down", "--dir", root.resolve("cluster"));
         }

@@ -126,15 +126,12 @@ class WalkThroughTest {
                 listed.stream().map(name -> guard(folder + name)).collect(joining()));
         Files.writeString(root.resolve("cut"), "{\"path\": \"" + folder + "cut");
         Files.writeString(root.resolve("wrong"), guard("s3://no-such-bucket/file"));
-        String recipe = Manual.blocks(PAGE).stream()
-                .filter(block -> block.startsWith("delete_objects()"))
-                .collect(joining());
 
-        Manual.bash(recipe + "delete_objects cut", root, environment);
-        Manual.bash(recipe + "delete_objects list; delete_objects /dev/null", root, environment)
+        Manual.bash("delete-released cut", root, environment);
+        Manual.bash("delete-released list; delete-released /dev/null", root, environment)
                 .expect(0);
         assertThat(files("source/")).isEqualTo(kept);
-        assertThat(Manual.bash(recipe + "delete_objects wrong", root, environment)
+        assertThat(Manual.bash("delete-released wrong", root, environment)
                         .err())
                 .contains("NoSuchBucket");
     }
