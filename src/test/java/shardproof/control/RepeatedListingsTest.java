@@ -1,4 +1,7 @@
 package shardproof.control;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -81,6 +84,28 @@ class RepeatedListingsTest extends OnNodes {
         stores.forEach(this::join);
 
         assertThat(site.release(1, null).refusal()).isNotNull();
+        assertThat(site.release(0, null).refusal()).isNull();
+    }
+
+    @Test
+    void norDoesOneThatIsFasterThanTheRealStore() throws IOException {
+        site.write(LATE, List.of(Row.of(1, 9)));
+        odd.hides = path -> path.endsWith(LATE);
+        join("odd", odd);
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+
+        // The sound worker takes long enough for a straggler's copy, and any such copy ends first.
+        var released = new CountDownLatch(1);
+        beforeTask = (worker, task) -> {
+            if (worker.equals("sound") && task instanceof ListingTask.ListFiles listing && listing.folder().contains("/source/")) {
+                var _ = Uninterruptibles.awaitUninterruptibly(released, Duration.ofSeconds(6));
+            }
+        };
+        join("sound", sound);
+
+        var answer = site.release(1, null);
+        released.countDown();
+        assertThat(answer.refusal()).isNotNull();
         assertThat(site.release(0, null).refusal()).isNull();
     }
 

@@ -107,23 +107,25 @@ public final class ChangeDetector {
 
     /** The listing on which a check rests: the last of several, each of which can void, or the first that stops every shard. */
     public CompletableFuture<ListingSnapshot> listForGate(Scope scope, String caller, boolean permitsDeletion) {
-        int times = permitsDeletion ? session.places.timesToAsk() : 1;
-        long lone = dealer.loneListings();
-        return listInTurn(
-                scope,
-                caller,
-                1,
-                done -> done < times || (permitsDeletion && done == 1 && dealer.loneListings() > lone));
+        return permitsDeletion
+                ? listInTurn(() -> listAndRecord(List.of(), scope, caller), session.places.timesToAsk())
+                : listAndRecord(List.of(), scope, caller);
     }
 
-    private CompletableFuture<ListingSnapshot> listInTurn(Scope scope, String caller, int count, IntPredicate again) {
-        return listAndRecord(List.of(), scope, caller)
-                .thenCompose(listing -> !again.test(count)
-                                || listing.state().standing().isEmpty()
-                                || listing.state().unread() != null
-                                || listing.refusals().containsKey(FileRole.ARCHIVE)
-                        ? CompletableFuture.completedFuture(listing)
-                        : listInTurn(scope, caller, count + 1, again));
+    /** Lists so many times, and once more if one worker may then still be the only one that has seen a range. */
+    private CompletableFuture<ListingSnapshot> listInTurn(Supplier<CompletableFuture<ListingSnapshot>> list, int times) {
+        long lone = dealer.loneListings();
+        return list.get().thenCompose(listing -> {
+            if (listing.state().standing().isEmpty()
+                    || listing.state().unread() != null
+                    || listing.refusals().containsKey(FileRole.ARCHIVE)) {
+                return CompletableFuture.completedFuture(listing);
+            }
+            if (times > 1) {
+                return listInTurn(list, times - 1);
+            }
+            return dealer.loneListings() > lone ? dealer.insistDuring(list) : CompletableFuture.completedFuture(listing);
+        });
     }
 
     /** Completes once the ledger has recorded a fresh listing, in which the chunks of {@code owners} can be scanned. */

@@ -1,4 +1,10 @@
 package shardproof.control.listing;
+import shardproof.control.runtime.TaskFailedException;
+import shardproof.common.Refusal;
+import shardproof.common.Code;
+import shardproof.control.runtime.Futures;
+import java.util.function.Supplier;
+import com.google.common.collect.Sets;
 
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
@@ -42,6 +48,7 @@ final class RangeDealer {
     private final Map<String, List<String>> planners = new HashMap<>();
 
     private long loneListings;
+    private int gates;
 
     RangeDealer(String job, Scheduler scheduler, TaskCache tasks) {
         this.job = job;
@@ -55,6 +62,18 @@ final class RangeDealer {
      */
     long loneListings() {
         return loneListings;
+    }
+
+    /** Meanwhile, a range is barred to a worker that alone has seen it. A stale copy may well be the faster one. */
+    <T> CompletableFuture<T> insistDuring(Supplier<CompletableFuture<T>> listing) {
+        gates++;
+        return Futures.done().thenCompose(_ -> listing.get()).whenComplete((_, _) -> gates--);
+    }
+
+    private WorkerChoice choose(Set<String> avoided, Collection<String> before) {
+        WorkerChoice choice = WorkerChoice.avoiding(avoided);
+        Set<String> witnesses = gates == 0 ? Set.of() : Sets.intersection(Set.copyOf(before), scheduler.workerNames().keySet());
+        return witnesses.size() == 1 ? choice.barring(witnesses) : choice;
     }
 
     private void noteIfLone(String worker, Collection<String> before, Set<String> present) {
@@ -71,7 +90,7 @@ final class RangeDealer {
         while (count > 0 && !scheduler.hasWorkerBesides(job, Set.copyOf(before.subList(0, count)))) {
             count--;
         }
-        WorkerChoice choice = WorkerChoice.avoiding(Set.copyOf(before.subList(0, count)));
+        WorkerChoice choice = choose(Set.copyOf(before.subList(0, count)), before);
         return tasks.run(task, choice).thenApply(result -> {
             noteIfLone(choice.finisher(), before, scheduler.workerNames().keySet());
             planners.put(
@@ -116,7 +135,7 @@ final class RangeDealer {
         }
 
         private CompletableFuture<Listed> list(ListFiles task, Set<String> avoided) {
-            WorkerChoice choice = WorkerChoice.avoiding(avoided);
+            WorkerChoice choice = choose(avoided, listersOf(task.range(), earlier.getOrDefault(task.folder(), List.of())));
             return tasks.run(task, choice).thenApply(listed -> {
                 note(task, listed, choice.finisher());
                 return listed;

@@ -43,6 +43,9 @@ public final class Scheduler {
     /** How long a task waits for a worker that it does not avoid, while nothing of its job moves. */
     private static final int CHOICE_TICKS = 10 * TICKS_PER_SECOND;
 
+    /** The same for a worker that it does not bar. */
+    private static final int BAR_TICKS = 20 * TICKS_PER_SECOND;
+
     private static final int LOSSES_TO_REFUSE = 5;
 
     private static final int REFUSED_WRITES_TO_GIVE_UP = 30;
@@ -52,6 +55,9 @@ public final class Scheduler {
     private final Map<String, OpenTask> tasks = new LinkedHashMap<>();
     private final Set<OpenTask> stalled = new LinkedHashSet<>();
     private final Set<OpenTask> choosy = new LinkedHashSet<>();
+
+    /** When each task that bars a worker was submitted. */
+    private final Map<OpenTask, Long> barring = new LinkedHashMap<>();
 
     /** When a task of each job has last ended, or a worker has last reported progress on one. */
     private final Map<String, Long> lastMoveByJob = new HashMap<>();
@@ -64,7 +70,7 @@ public final class Scheduler {
     private final Map<String, Activity> activity = new HashMap<>();
     private final Stalls stalls = new Stalls();
     private final LastingStalls lasting = new LastingStalls();
-    private final WorkerFaults faults = new WorkerFaults(() -> (int) present().count());
+    private final WorkerFaults faults = new WorkerFaults(this::present);
 
     private long ticks;
     private final boolean waitsForRoom;
@@ -102,6 +108,9 @@ public final class Scheduler {
             dispatcher.open(task);
             if (!task.avoided.isEmpty()) {
                 choosy.add(task);
+            }
+            if (!choice.barred().isEmpty()) {
+                barring.put(task, ticks);
             }
             KnownWorker holder = unasked.remove(assignment.id());
             if (holder != null) {
@@ -309,6 +318,7 @@ public final class Scheduler {
             }
         }
         choosy.removeIf(this::endChoice);
+        barring.entrySet().removeIf(each -> endBar(each.getKey(), each.getValue()));
         if (ticks % TICKS_PER_SECOND == 0) {
             present().forEach(this::noteHungMounts);
         }
@@ -394,6 +404,15 @@ public final class Scheduler {
             return false;
         }
         task.avoided = Set.of();
+        dispatcher.dispatchSoon();
+        return true;
+    }
+
+    private boolean endBar(OpenTask task, long submittedAt) {
+        if (ticks - Math.max(submittedAt, lastMoveByJob.getOrDefault(task.job(), 0L)) <= BAR_TICKS) {
+            return false;
+        }
+        task.choice.lapse();
         dispatcher.dispatchSoon();
         return true;
     }
@@ -549,6 +568,7 @@ public final class Scheduler {
         dispatcher.close(task);
         stalled.remove(task);
         choosy.remove(task);
+        barring.remove(task);
         if (task.addressee == null) {
             lastMoveByJob.put(task.job(), ticks);
         }

@@ -1,4 +1,5 @@
 package shardproof.control.schedule;
+import com.google.common.collect.Sets;
 
 import java.util.Objects;
 import java.util.Set;
@@ -10,18 +11,36 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WorkerChoice {
     final Set<String> avoided;
+
+    /** Those that do not run it while any other worker may, not even as a straggler's copy, until the bar lapses. */
+    private final Set<String> barred;
+
+    private boolean lapsed;
     private @Nullable String finisher;
 
-    private WorkerChoice(Set<String> avoided) {
+    private WorkerChoice(Set<String> avoided, Set<String> barred) {
+        this.barred = Set.copyOf(barred);
         this.avoided = Set.copyOf(avoided);
     }
 
     public static WorkerChoice any() {
-        return new WorkerChoice(Set.of());
+        return new WorkerChoice(Set.of(), Set.of());
     }
 
     public static WorkerChoice avoiding(Set<String> workers) {
-        return new WorkerChoice(workers);
+        return new WorkerChoice(workers, Set.of());
+    }
+
+    public WorkerChoice barring(Set<String> workers) {
+        return new WorkerChoice(Sets.union(avoided, workers), workers);
+    }
+
+    Set<String> barred() {
+        return lapsed ? Set.of() : barred;
+    }
+
+    void lapse() {
+        lapsed = true;
     }
 
     /** Whose result counted. */

@@ -1,4 +1,7 @@
 package shardproof.control.schedule;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import java.util.Set;
 
 import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
@@ -17,13 +20,13 @@ final class WorkerFaults {
     private static final int SET_ASIDE_TICKS = 30 * TICKS_PER_SECOND;
 
     private final Table<String, KnownWorker, Fault> byJobAndWorker = HashBasedTable.create();
-    private final IntSupplier workerCount;
+    private final Supplier<Stream<KnownWorker>> workers;
     private boolean admissionRequired;
 
     private record Fault(String cause, long until, boolean ofPlace) {}
 
-    WorkerFaults(IntSupplier workerCount) {
-        this.workerCount = workerCount;
+    WorkerFaults(Supplier<Stream<KnownWorker>> workers) {
+        this.workers = workers;
     }
 
     void setAside(KnownWorker worker, String job, String cause, long now) {
@@ -85,11 +88,14 @@ final class WorkerFaults {
 
     /** If so, the fault is more likely the job's or the store's, and no other worker is left to try. */
     boolean affectsAll(String job) {
-        return byJobAndWorker.row(job).size() >= workerCount.getAsInt();
+        return byJobAndWorker.row(job).size() >= workers.get().count();
     }
 
     boolean mayRun(KnownWorker worker, OpenTask task) {
-        return mayRun(worker, task.job());
+        Set<String> barred = task.choice.barred();
+        return mayRun(worker, task.job())
+                && !(barred.contains(worker.poll.worker())
+                        && workers.get().anyMatch(other -> !barred.contains(other.poll.worker()) && mayRun(other, task.job())));
     }
 
     boolean mayRun(KnownWorker worker, String job) {
