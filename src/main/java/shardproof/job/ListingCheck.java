@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
@@ -36,6 +37,9 @@ import shardproof.workstore.ReadAhead;
  * the ranges.
  */
 public final class ListingCheck {
+    /** A name with an extension, a marker's, or one that Hadoop, Flink, Hive, Trino, Redshift, Snowflake or BigQuery makes up. */
+    private static final Pattern FILES_NAME = Pattern.compile(
+            "\\.[A-Za-z]|^[_.]|_\\$folder\\$$|^(?:part-|bucket_\\d{5}|\\d{6}_\\d|\\d{8}_\\d{6}_\\d{5}_|data(?:_\\d+){3})|\\d{4}_part_\\d|0{6}\\d{6}$");
 
     private static final String HOLDS_NUL =
             "its name holds a NUL, which a list of files to delete would show as the names of two others; rename it";
@@ -210,10 +214,21 @@ public final class ListingCheck {
             throws IOException {
         PathPattern archive = PathPattern.archive(layout.job());
         for (BlindSpot spot : listing.blindSpots(
-                topFolder, range, shown, folder -> !readersOf(folder, archive).isEmpty())) {
+                topFolder,
+                range,
+                shown,
+                folder -> !readersOf(folder, archive).isEmpty(),
+                folder -> !folder.startsWith(archive.root()) && isNamedLikeAFolder(folder))) {
             Refusal refusal = Refusal.at(Code.PATH_HIDDEN, spot.folder(), spot.cause());
             readersOf(spot.folder(), archive).forEach(owner -> found.refuse(owner, refusal));
         }
+    }
+
+    private static boolean isNamedLikeAFolder(String folder) {
+        int end = folder.length() - 1;
+        return !FILES_NAME
+                .matcher(folder.substring(folder.lastIndexOf('/', end - 1) + 1, end))
+                .find();
     }
 
     /**

@@ -36,8 +36,10 @@ public interface Listing {
      *
      * @param shown all the paths that the visit of {@code range} saw
      * @param matters whether the caller would read the files of a folder
+     * @param suspects whether a folder is so likely, and its loss so grave, that it counts wherever it could be hidden
      */
-    default List<BlindSpot> blindSpots(String folder, PathRange range, List<String> shown, Predicate<String> matters)
+    default List<BlindSpot> blindSpots(
+            String folder, PathRange range, List<String> shown, Predicate<String> matters, Predicate<String> suspects)
             throws IOException {
         return List.of();
     }

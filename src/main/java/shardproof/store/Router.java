@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /** Sends each path to its back end: the local disk, or S3 through the profile that the path's folder has. */
@@ -75,8 +76,13 @@ final class Router implements Store {
 
             @Override
             public List<BlindSpot> blindSpots(
-                    String folder, PathRange range, List<String> shown, Predicate<String> matters) throws IOException {
-                return listingOf(folder).blindSpots(folder, range, shown, matters);
+                    String folder,
+                    PathRange range,
+                    List<String> shown,
+                    Predicate<String> matters,
+                    Predicate<String> suspects)
+                    throws IOException {
+                return listingOf(folder).blindSpots(folder, range, shown, matters, suspects);
             }
 
             private Listing listingOf(String folder) throws IOException {
@@ -152,16 +158,16 @@ final class Router implements Store {
 
     @Override
     public void read(StoredFile file, MemorySegment into) throws IOException {
-        var _ = readChecked(file, into);
+        var _ = readChecked(file, into, _ -> {});
     }
 
     @Override
-    public Optional<Checked> readChecked(StoredFile file, MemorySegment into) throws IOException {
+    public Optional<Checked> readChecked(StoredFile file, MemorySegment into, LongConsumer fetched) throws IOException {
         if (into.byteSize() != file.size()) {
             throw new IllegalArgumentException(
                     file.path() + ": " + file.size() + " bytes cannot fill " + into.byteSize());
         }
-        return storeOf(file.path()).readChecked(file, into);
+        return storeOf(file.path()).readChecked(file, into, fetched);
     }
 
     @Override

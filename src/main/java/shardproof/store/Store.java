@@ -6,6 +6,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import shardproof.common.Code;
 
 /**
@@ -98,9 +99,15 @@ public interface Store extends AutoCloseable {
      */
     record Checked(Optional<String> sha256) {}
 
-    /** The same as {@link #read(StoredFile, MemorySegment)}. The result is empty if the store keeps no checksum. */
-    default Optional<Checked> readChecked(StoredFile file, MemorySegment into) throws IOException {
+    /**
+     * The same as {@link #read(StoredFile, MemorySegment)}. The result is empty if the store keeps no checksum.
+     *
+     * @param fetched hears, on any thread, of all bytes that arrive, also of those that have to be fetched again
+     */
+    default Optional<Checked> readChecked(StoredFile file, MemorySegment into, LongConsumer fetched)
+            throws IOException {
         read(file, into);
+        fetched.accept(file.size());
         return Optional.empty();
     }
 

@@ -41,7 +41,7 @@ public final class TaskRunner {
                 ? own.reaching(task.layout().profiles())
                 : own;
         TaskStores stores = context.newStores();
-        InputReader reader = new InputReader(context, beforeFile);
+        InputReader reader = new InputReader(context, beforeFile, assignment.careful());
         Result result;
         try {
             result = context.places.whileInPlace(assignment, () -> run(assignment.task(), context, stores, reader));

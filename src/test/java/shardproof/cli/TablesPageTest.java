@@ -37,7 +37,9 @@ class TablesPageTest {
                                 job + ": 1 VERIFIED, 1 MISMATCH",
                                 job + ": 2 VERIFIED; 2 released");
             }
-            assertThat(Manual.bash("aws s3 ls --recursive s3://shardproof/", root, environment).expect(0).out())
+            assertThat(Manual.bash("aws s3 ls --recursive s3://shardproof/", root, environment)
+                            .expect(0)
+                            .out())
                     .doesNotContainPattern(" exports/.*parquet");
         } finally {
             Result.run("cluster", "down", "--dir", root.resolve("cluster"));

@@ -131,8 +131,7 @@ class WalkThroughTest {
         Manual.bash("delete-released list; delete-released /dev/null", root, environment)
                 .expect(0);
         assertThat(files("source/")).isEqualTo(kept);
-        assertThat(Manual.bash("delete-released wrong", root, environment)
-                        .err())
+        assertThat(Manual.bash("delete-released wrong", root, environment).err())
                 .contains("NoSuchBucket");
     }
 

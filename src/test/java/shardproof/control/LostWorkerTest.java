@@ -120,6 +120,17 @@ class LostWorkerTest extends OnSite {
 
     @Test
     @Execution(ExecutionMode.CONCURRENT)
+    void aFileThatStopsWorkersWhileItIsFetchedIsNotTakenForTheOneBefore() {
+        site.store.always(Moment.BEFORE_READ, source(4), () -> {
+            throw new OutOfMemoryError("in the fetch");
+        });
+        new Host("healthy", (host, path) -> {});
+
+        assertThat(Site.reason(site.verify(), 1)).startsWith(site.path(source(4)) + ": cannot be worked on");
+    }
+
+    @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void aFullDiskStallsTheRunWhichSaysWhyAndThenGoesOn() {
         AtomicInteger refusedWrites = new AtomicInteger();
         site.store.always(Moment.AFTER_WRITE, "/work/", () -> {

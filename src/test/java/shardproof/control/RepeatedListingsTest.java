@@ -1,7 +1,4 @@
 package shardproof.control;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.time.Duration;
-import java.util.concurrent.CountDownLatch;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,8 +9,10 @@ import static shardproof.reconcile.Verdict.VERIFIED;
 import static shardproof.reconcile.Verdict.VOID;
 
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +20,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Tag;
@@ -97,7 +97,9 @@ class RepeatedListingsTest extends OnNodes {
         // The sound worker takes long enough for a straggler's copy, and any such copy ends first.
         var released = new CountDownLatch(1);
         beforeTask = (worker, task) -> {
-            if (worker.equals("sound") && task instanceof ListingTask.ListFiles listing && listing.folder().contains("/source/")) {
+            if (worker.equals("sound")
+                    && task instanceof ListingTask.ListFiles listing
+                    && listing.folder().contains("/source/")) {
                 var _ = Uninterruptibles.awaitUninterruptibly(released, Duration.ofSeconds(6));
             }
         };

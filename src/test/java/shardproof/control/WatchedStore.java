@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import shardproof.store.FileChangedException;
@@ -195,8 +196,9 @@ final class WatchedStore implements Store {
     }
 
     @Override
-    public Optional<Checked> readChecked(StoredFile file, MemorySegment into) throws IOException {
+    public Optional<Checked> readChecked(StoredFile file, MemorySegment into, LongConsumer fetched) throws IOException {
         read(file, into);
+        fetched.accept(file.size());
         return Optional.of(new Checked(Optional.empty())).filter(_ -> keepsChecksum.test(file.path()));
     }
 

@@ -15,7 +15,8 @@ import shardproof.common.MemoryOutputFile;
 public final class LibraryWriter {
     private LibraryWriter() {}
 
-    public static byte[] write(MessageType schema, List<Group> records, Consumer<ExampleParquetWriter.Builder> settings) {
+    public static byte[] write(
+            MessageType schema, List<Group> records, Consumer<ExampleParquetWriter.Builder> settings) {
         var file = new MemoryOutputFile();
         ExampleParquetWriter.Builder builder = ExampleParquetWriter.builder(file)
                 .withConf(new PlainParquetConfiguration())

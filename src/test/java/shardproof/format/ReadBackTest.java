@@ -35,7 +35,6 @@ import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.Test;
 import shardproof.common.Code;
-import shardproof.common.KnownBug;
 import shardproof.job.QueryEngine;
 import shardproof.job.SideSettings;
 import shardproof.row.Column;
@@ -265,24 +264,37 @@ class ReadBackTest {
         for (long row = 0; row < 3000; row++) {
             records.add(new SimpleGroup(schema));
             if (row % 3 > 0) {
-                records.getLast().addGroup("v").append("tags", "a").append("tags", "b" + row).append("typed_value", row);
+                records.getLast()
+                        .addGroup("v")
+                        .append("tags", "a")
+                        .append("tags", "b" + row)
+                        .append("typed_value", row);
             }
         }
         byte[] file = LibraryWriter.write(schema, records, settings -> settings.withPageRowCountLimit(700));
         assertThat(uncompared(TestFile.segment(file))).isNull();
         byte[] lying = Footers.edit(
                 file,
-                (footer, _) -> footer.row_groups.getFirst().columns.getLast().meta_data.statistics.setMax_value(plain(2998)));
+                (footer, _) -> footer.row_groups
+                        .getFirst()
+                        .columns
+                        .getLast()
+                        .meta_data
+                        .statistics
+                        .setMax_value(plain(2998)));
         assertThat(uncompared(TestFile.segment(lying))).hasMessageContainingAll("v.typed_value", "statistics");
     }
 
     @Test
     void anUncomparedColumnMustBeReadableButMayHoldAnyValue() throws FileFault {
-        assertThat(uncompared(new TestFile(longs("v", 1, 2)).editValues(_ -> new byte[9])).code())
+        assertThat(uncompared(new TestFile(longs("v", 1, 2)).editValues(_ -> new byte[9]))
+                        .code())
                 .isEqualTo(Code.READ_BACK);
-        assertThat(uncompared(new TestFile(ints("v", 86_400_000).as(ConvertedType.TIME_MILLIS)))).isNull();
+        assertThat(uncompared(new TestFile(ints("v", 86_400_000).as(ConvertedType.TIME_MILLIS))))
+                .isNull();
         assertThat(uncompared(new TestFile(ints("v", -1000).decimal(3, 1)))).isNull();
-        assertThat(uncompared(new TestFile(text("v", (Object) new byte[] {-1})))).isNull();
+        assertThat(uncompared(new TestFile(text("v", (Object) new byte[] {-1}))))
+                .isNull();
     }
 
     @Test

@@ -1,5 +1,4 @@
 package shardproof.format;
-import java.util.Set;
 
 import com.google.common.base.Enums;
 import com.google.common.collect.Streams;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -138,8 +138,12 @@ public final class ReaderFuzzer {
     private static void checkUncompared(MemorySegment file, List<Column> columns) {
         var options = new ReadOptions(Map.of(), Set.copyOf(Column.names(columns)), Set.of(), true);
         try {
-            FileFault fault = Tables.read(file, List.of(), options, PathValues.NONE).deferred();
-            if (fault != null && Tables.read(file, columns, Tables.ARCHIVE, PathValues.NONE).deferred() == null) {
+            FileFault fault =
+                    Tables.read(file, List.of(), options, PathValues.NONE).deferred();
+            if (fault != null
+                    && Tables.read(file, columns, Tables.ARCHIVE, PathValues.NONE)
+                                    .deferred()
+                            == null) {
                 throw fault;
             }
         } catch (FileFault e) {

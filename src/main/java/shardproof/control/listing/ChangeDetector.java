@@ -13,7 +13,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -113,7 +112,8 @@ public final class ChangeDetector {
     }
 
     /** Lists so many times, and once more if one worker may then still be the only one that has seen a range. */
-    private CompletableFuture<ListingSnapshot> listInTurn(Supplier<CompletableFuture<ListingSnapshot>> list, int times) {
+    private CompletableFuture<ListingSnapshot> listInTurn(
+            Supplier<CompletableFuture<ListingSnapshot>> list, int times) {
         long lone = dealer.loneListings();
         return list.get().thenCompose(listing -> {
             if (listing.state().standing().isEmpty()
@@ -124,7 +124,9 @@ public final class ChangeDetector {
             if (times > 1) {
                 return listInTurn(list, times - 1);
             }
-            return dealer.loneListings() > lone ? dealer.insistDuring(list) : CompletableFuture.completedFuture(listing);
+            return dealer.loneListings() > lone
+                    ? dealer.insistDuring(list)
+                    : CompletableFuture.completedFuture(listing);
         });
     }
 

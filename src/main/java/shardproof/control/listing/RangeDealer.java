@@ -1,13 +1,8 @@
 package shardproof.control.listing;
-import shardproof.control.runtime.TaskFailedException;
-import shardproof.common.Refusal;
-import shardproof.common.Code;
-import shardproof.control.runtime.Futures;
-import java.util.function.Supplier;
-import com.google.common.collect.Sets;
 
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
+import com.google.common.collect.Sets;
 import com.google.common.collect.TreeRangeMap;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,7 +14,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import shardproof.control.runtime.Futures;
 import shardproof.control.schedule.Scheduler;
 import shardproof.control.schedule.WorkerChoice;
 import shardproof.control.tasks.TaskCache;
@@ -72,7 +69,9 @@ final class RangeDealer {
 
     private WorkerChoice choose(Set<String> avoided, Collection<String> before) {
         WorkerChoice choice = WorkerChoice.avoiding(avoided);
-        Set<String> witnesses = gates == 0 ? Set.of() : Sets.intersection(Set.copyOf(before), scheduler.workerNames().keySet());
+        Set<String> witnesses = gates == 0
+                ? Set.of()
+                : Sets.intersection(Set.copyOf(before), scheduler.workerNames().keySet());
         return witnesses.size() == 1 ? choice.barring(witnesses) : choice;
     }
 
@@ -135,7 +134,8 @@ final class RangeDealer {
         }
 
         private CompletableFuture<Listed> list(ListFiles task, Set<String> avoided) {
-            WorkerChoice choice = choose(avoided, listersOf(task.range(), earlier.getOrDefault(task.folder(), List.of())));
+            WorkerChoice choice =
+                    choose(avoided, listersOf(task.range(), earlier.getOrDefault(task.folder(), List.of())));
             return tasks.run(task, choice).thenApply(listed -> {
                 note(task, listed, choice.finisher());
                 return listed;

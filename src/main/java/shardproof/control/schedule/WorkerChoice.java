@@ -1,6 +1,6 @@
 package shardproof.control.schedule;
-import com.google.common.collect.Sets;
 
+import com.google.common.collect.Sets;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

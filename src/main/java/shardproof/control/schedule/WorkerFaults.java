@@ -1,13 +1,12 @@
 package shardproof.control.schedule;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import java.util.Set;
 
 import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
-import java.util.function.IntSupplier;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -95,7 +94,8 @@ final class WorkerFaults {
         Set<String> barred = task.choice.barred();
         return mayRun(worker, task.job())
                 && !(barred.contains(worker.poll.worker())
-                        && workers.get().anyMatch(other -> !barred.contains(other.poll.worker()) && mayRun(other, task.job())));
+                        && workers.get()
+                                .anyMatch(other -> !barred.contains(other.poll.worker()) && mayRun(other, task.job())));
     }
 
     boolean mayRun(KnownWorker worker, String job) {

@@ -1,7 +1,7 @@
 package shardproof.format.parquet;
+
 import java.util.HashMap;
 import java.util.Map;
-
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.FileFault;

@@ -1,8 +1,8 @@
 package shardproof.format.parquet;
-import java.util.BitSet;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.BitSet;
 import java.util.List;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;

@@ -19,7 +19,8 @@ record UncomparedLeaf(int leaf, boolean flat) {
         StoredColumn stored = footer.writer().leaves().get(leaf);
         ChunkReader chunk = context.spareReader(flat);
         try {
-            chunk.openUncompared(group.chunks().get(leaf), stored, footer.totalOrders().get(leaf));
+            chunk.openUncompared(
+                    group.chunks().get(leaf), stored, footer.totalOrders().get(leaf));
             while (chunk.hasEntries()) {
                 chunk.read(Math.min(chunk.available(), BATCH_ROWS), context.values);
             }

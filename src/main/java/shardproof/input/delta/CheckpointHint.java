@@ -1,7 +1,7 @@
 package shardproof.input.delta;
-import java.nio.file.NoSuchFileException;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
@@ -25,7 +25,10 @@ record CheckpointHint(String path, JsonNode stated) {
         try {
             return new CheckpointHint(
                     file.path(),
-                    Json.MAPPER.reader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(table.readLatest(file)));
+                    Json.MAPPER
+                            .reader()
+                            .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                            .readTree(table.readLatest(file)));
         } catch (JacksonException | NoSuchFileException e) {
             return null;
         }
@@ -43,9 +46,12 @@ record CheckpointHint(String path, JsonNode stated) {
         }
         List<StoredFile> files = segment.checkpoint();
         JsonNode copy = stated.path("v2Checkpoint");
-        boolean copiesThis = files.getFirst().path().endsWith("/" + copy.path("path").asString("").replaceFirst(".*/", ""));
+        boolean copiesThis = files.getFirst()
+                .path()
+                .endsWith("/" + copy.path("path").asString("").replaceFirst(".*/", ""));
         if ((stated.hasNonNull("parts") && stated.path("parts").asLong(0) != files.size())
-                || !CheckpointSchema.shows(stated.path("checkpointSchema"), state.checkpointProtocol(), !copy.isObject())
+                || !CheckpointSchema.shows(
+                        stated.path("checkpointSchema"), state.checkpointProtocol(), !copy.isObject())
                 || (copiesThis && !state.isCopiedIn(table, path, copy))) {
             throw misleads("it says otherwise than its checkpoint");
         }
@@ -55,6 +61,7 @@ record CheckpointHint(String path, JsonNode stated) {
         return InputException.at(
                 Code.TABLE_DAMAGED,
                 path,
-                cause + ", so engines miss rows or fail. If the log has lost no file, delete this one, which is only a hint");
+                cause
+                        + ", so engines miss rows or fail. If the log has lost no file, delete this one, which is only a hint");
     }
 }

@@ -1,11 +1,8 @@
 package shardproof.input.delta;
-import tools.jackson.core.JacksonException;
-import shardproof.common.Json;
-import tools.jackson.databind.node.MissingNode;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Lists;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
@@ -17,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Json;
 import shardproof.format.RowReader;
 import shardproof.input.InputException;
 import shardproof.input.Snapshot;
@@ -24,7 +22,9 @@ import shardproof.input.table.MetadataBudget;
 import shardproof.input.table.TableFaults;
 import shardproof.input.table.TableFolder;
 import shardproof.store.StoredFile;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** What all parts of one version share: its protocol and metadata, and the replay of the commits after its checkpoint. */
 final class DeltaState {
@@ -71,7 +71,8 @@ final class DeltaState {
         }
         if (!showsSidecars(sidecarSchema)) {
             throw TableFaults.damaged(
-                    segment.checkpoint().getFirst().path(), "it gives its sidecars a schema by which Spark misreads them");
+                    segment.checkpoint().getFirst().path(),
+                    "it gives its sidecars a schema by which Spark misreads them");
         }
         for (StoredFile file : checkpointFiles()) {
             LogFiles.read(
@@ -123,7 +124,8 @@ final class DeltaState {
             }
             List<StoredFile> own = Lists.transform(sidecars, file -> TableFolder.named(file.path(), file.size()));
             JsonNode actions = copy.path("nonFileActions");
-            return (!copy.hasNonNull("sidecarFiles") || HashMultiset.create(named).equals(HashMultiset.create(own)))
+            return (!copy.hasNonNull("sidecarFiles")
+                            || HashMultiset.create(named).equals(HashMultiset.create(own)))
                     && (!actions.isArray()
                             || (showsSidecars(actions.findPath(SIDECAR_SCHEMA))
                                     && replay.table(path, actionOf(actions, "protocol"), actionOf(actions, "metaData"))
@@ -199,14 +201,17 @@ final class DeltaState {
 
     private boolean showsSidecars(JsonNode schemaText) {
         try {
-            return sidecars.isEmpty() || CheckpointSchema.shows(Json.MAPPER.readTree(schemaText.asString("")), checkpointProtocol(), false);
+            return sidecars.isEmpty()
+                    || CheckpointSchema.shows(
+                            Json.MAPPER.readTree(schemaText.asString("")), checkpointProtocol(), false);
         } catch (JacksonException e) {
             return false;
         }
     }
 
     private static @Nullable JsonNode actionOf(JsonNode actions, String kind) {
-        List<JsonNode> found = actions.valueStream().filter(action -> action.hasNonNull(kind)).toList();
+        List<JsonNode> found =
+                actions.valueStream().filter(action -> action.hasNonNull(kind)).toList();
         return found.size() == 1 ? found.getFirst().path(kind) : null;
     }
 

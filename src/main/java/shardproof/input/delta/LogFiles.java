@@ -1,5 +1,4 @@
 package shardproof.input.delta;
-import com.google.common.collect.ObjectArrays;
 
 import static shardproof.input.table.MetadataRows.field;
 import static shardproof.row.ColumnType.INT;
@@ -8,6 +7,7 @@ import static shardproof.row.ColumnType.MAP;
 import static shardproof.row.ColumnType.STRING;
 import static shardproof.row.ColumnType.STRUCT;
 
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.util.List;
 import shardproof.common.Json;

@@ -39,7 +39,8 @@ final class Replay {
     }
 
     /** Takes the checkpoint's protocol and metadata. */
-    DeltaTable table(String log, @Nullable JsonNode firstProtocol, @Nullable JsonNode firstMetadata) throws InputException {
+    DeltaTable table(String log, @Nullable JsonNode firstProtocol, @Nullable JsonNode firstMetadata)
+            throws InputException {
         JsonNode lastProtocol = protocol != null ? protocol : firstProtocol;
         JsonNode lastMetadata = metadata != null ? metadata : firstMetadata;
         if (lastProtocol == null || lastMetadata == null) {

@@ -118,7 +118,8 @@ final class DataFileFacts {
                 // Spark asks of a variant only whether it is NULL, and pyiceberg has none.
                 Long nulls = get(entry.file.nullValueCounts(), field.id());
                 if (nulls != null) {
-                    claims.add(new FieldClaim(names, null, null, get(entry.file.valueCounts(), field.id()), nulls, null, List.of()));
+                    claims.add(new FieldClaim(
+                            names, null, null, get(entry.file.valueCounts(), field.id()), nulls, null, List.of()));
                 }
                 bound.add(field);
             } else if (field.type() == ColumnType.STRUCT) {

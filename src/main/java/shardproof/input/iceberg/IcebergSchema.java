@@ -70,7 +70,15 @@ final class IcebergSchema extends TableSchema<Types.NestedField> {
     protected @Nullable TableField standIn(Types.NestedField field) {
         return !field.type().isVariantType()
                 ? null
-                : new TableField(field.name(), field.fieldId(), storedNames(field), ColumnType.STRUCT, 0, 0, null, List.of(TableField.VARIANT_METADATA));
+                : new TableField(
+                        field.name(),
+                        field.fieldId(),
+                        storedNames(field),
+                        ColumnType.STRUCT,
+                        0,
+                        0,
+                        null,
+                        List.of(TableField.VARIANT_METADATA));
     }
 
     private List<String> storedNames(Types.NestedField field) {

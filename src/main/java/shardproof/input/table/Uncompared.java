@@ -1,10 +1,9 @@
 package shardproof.input.table;
-import java.util.ArrayList;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.format.TableField;
-import shardproof.row.ColumnType;
 
 /**
  * What a table claims of the fields that the job does not compare, in one file. A filter on such a field skips the compared ones too.

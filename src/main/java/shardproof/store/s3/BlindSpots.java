@@ -32,17 +32,25 @@ final class BlindSpots {
     private final PathRange range;
     private final List<String> shown;
     private final Predicate<String> matters;
+    private final Predicate<String> suspects;
 
     private interface Probe {
         Optional<BlindSpot> of(String path) throws IOException;
     }
 
-    BlindSpots(S3Client client, S3Path top, PathRange range, List<String> shown, Predicate<String> matters) {
+    BlindSpots(
+            S3Client client,
+            S3Path top,
+            PathRange range,
+            List<String> shown,
+            Predicate<String> matters,
+            Predicate<String> suspects) {
         this.client = client;
         this.top = top;
         this.range = range;
         this.shown = shown;
         this.matters = matters;
+        this.suspects = suspects;
         versions = new S3Versions(client);
     }
 
@@ -72,6 +80,14 @@ final class BlindSpots {
             });
         }
         all.removeIf(object -> object.endsWith("/"));
+        List<BlindSpot> suspected = all.stream()
+                .filter(object -> suspects.test(object + "/") && matters.test(object + "/"))
+                .map(object -> new BlindSpot(
+                        object + "/",
+                        "MinIO would keep such a folder from every listing, since an object has or had its name, and no"
+                                + " request shows whether there is one. Give `source.rows`, or give that object a name that"
+                                + " ends in .parquet and remove all its old versions"))
+                .toList();
         Set<String> probed = likeliestCovers(all);
         all.removeIf(object -> !(probed.contains(object) || hasKeysBelow(object, listed) || straddlesTheEnd(object))
                 || !matters.test(object + "/"));
@@ -84,6 +100,7 @@ final class BlindSpots {
         if (range.after() == null && !top.key().isEmpty() && hasAnyVersion(topsName, versioned)) {
             found.add(behind(topsName));
         }
+        found.addAll(suspected);
         return found;
     }
 

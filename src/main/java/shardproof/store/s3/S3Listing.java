@@ -41,10 +41,13 @@ final class S3Listing implements Listing {
     }
 
     @Override
-    public List<BlindSpot> blindSpots(String folder, PathRange range, List<String> shown, Predicate<String> matters)
+    public List<BlindSpot> blindSpots(
+            String folder, PathRange range, List<String> shown, Predicate<String> matters, Predicate<String> suspects)
             throws IOException {
         PathRange within = range.within(folder);
-        return within == null ? List.of() : new BlindSpots(client, S3Path.parse(folder), within, shown, matters).find();
+        return within == null
+                ? List.of()
+                : new BlindSpots(client, S3Path.parse(folder), within, shown, matters, suspects).find();
     }
 
     private void visit(String folder, PathRange range, Map<String, String> headers, Predicate<Entry> visitor)

@@ -10,6 +10,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import shardproof.store.FolderIdentity;
 import shardproof.store.Listing;
@@ -114,12 +115,12 @@ public final class S3Store implements Store {
 
     @Override
     public void read(StoredFile file, MemorySegment into) throws IOException {
-        var _ = readChecked(file, into);
+        var _ = readChecked(file, into, _ -> {});
     }
 
     @Override
-    public Optional<Checked> readChecked(StoredFile file, MemorySegment into) throws IOException {
-        return new WholeRead(client, file).into(into).map(checksum -> new Checked(checksum.sha256()));
+    public Optional<Checked> readChecked(StoredFile file, MemorySegment into, LongConsumer fetched) throws IOException {
+        return new WholeRead(client, file).into(into, fetched).map(checksum -> new Checked(checksum.sha256()));
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import shardproof.common.Parallel;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
@@ -35,13 +36,18 @@ final class WholeRead {
     }
 
     /** Returns the checksum that the bytes match, if the store keeps one. */
-    Optional<ObjectChecksum> into(MemorySegment memory) throws IOException {
+    Optional<ObjectChecksum> into(MemorySegment memory, LongConsumer fetched) throws IOException {
         MemorySegment into = Segments.forAnyThread(memory);
+        S3Download.Receiver filling = S3Download.Receiver.filling(into);
+        S3Download.Receiver counting = (at, piece) -> {
+            fetched.accept(piece.byteSize());
+            filling.accept(at, piece);
+        };
         return repeat(() -> {
             if (file.size() <= PART_BYTES) {
-                return readAtOnce(into);
+                return readAtOnce(into, counting);
             }
-            readSpan(object, 0, into);
+            readSpan(object, 0, into.byteSize(), counting);
             return matchesStored(into::asSlice);
         });
     }
@@ -100,8 +106,8 @@ final class WholeRead {
         });
     }
 
-    private boolean readAtOnce(MemorySegment into) throws IOException {
-        S3Download download = new S3Download(object, 0, into.byteSize(), S3Download.Receiver.filling(into));
+    private boolean readAtOnce(MemorySegment into, S3Download.Receiver filling) throws IOException {
+        S3Download download = new S3Download(object, 0, into.byteSize(), filling);
         download.run();
         checksum = usable(download.checksum());
         if (checksum.isPresent()) {

@@ -70,20 +70,25 @@ class CheckpointHintTest {
     @Test
     void aCheckpointsSchemaOfItsSidecarsMustShowDeletionVectors() throws Exception {
         writeWithSidecar(protocol("v2Checkpoint", "deletionVectors"));
-        assertThat(new Inputs(job, Inputs.LOCAL).refusal(DeltaFolder.input(job))).isEqualTo(Code.TABLE_DAMAGED);
+        assertThat(new Inputs(job, Inputs.LOCAL).refusal(DeltaFolder.input(job)))
+                .isEqualTo(Code.TABLE_DAMAGED);
     }
 
     /** Returns the hint that Spark would write. */
     private String writeWithSidecar(ObjectNode protocol) throws IOException {
-        Path file = Files.createDirectory(delta.folder.resolve("_delta_log/_sidecars")).resolve("side.parquet");
+        Path file = Files.createDirectory(delta.folder.resolve("_delta_log/_sidecars"))
+                .resolve("side.parquet");
         Files.move(delta.checkpoint(".side", List.of(add)), file);
         ObjectNode sidecar = json("{'sidecar': {'path': 'side.parquet', 'sizeInBytes': " + Files.size(file) + "}}");
         ObjectNode own = json("{'checkpointMetadata': {'version': 1}}");
-        own.withObject("/checkpointMetadata/tags").put("sidecarFileSchema", json(FILE_SCHEMA).toString());
+        own.withObject("/checkpointMetadata/tags")
+                .put("sidecarFileSchema", json(FILE_SCHEMA).toString());
         ObjectNode metadata = metadata(COLUMNS, "", "");
-        Path top = DeltaFolder.writeLines(delta.inLog(".checkpoint.a1.json"), List.of(protocol, metadata, own, sidecar));
+        Path top =
+                DeltaFolder.writeLines(delta.inLog(".checkpoint.a1.json"), List.of(protocol, metadata, own, sidecar));
         ObjectNode hint = json("{'version': 1}");
-        ObjectNode copy = hint.putObject("v2Checkpoint").put("path", top.getFileName().toString());
+        ObjectNode copy =
+                hint.putObject("v2Checkpoint").put("path", top.getFileName().toString());
         copy.putArray("nonFileActions").add(protocol).add(metadata).add(own);
         copy.putArray("sidecarFiles").add(sidecar.get("sidecar"));
         return hint.toString();
@@ -92,7 +97,8 @@ class CheckpointHintTest {
     private void expect(boolean sound, String hint) throws Exception {
         Path file = Files.writeString(delta.folder.resolve("_delta_log/_last_checkpoint"), hint);
         if (!sound) {
-            assertThat(new Inputs(job, Inputs.LOCAL).refusal(DeltaFolder.input(job))).isEqualTo(Code.TABLE_DAMAGED);
+            assertThat(new Inputs(job, Inputs.LOCAL).refusal(DeltaFolder.input(job)))
+                    .isEqualTo(Code.TABLE_DAMAGED);
             Files.delete(file);
         }
         assertThat(new Inputs(job, Inputs.LOCAL).rows(DeltaFolder.input(job))).hasSize(1);

@@ -26,7 +26,6 @@ import shardproof.cli.Result;
 import shardproof.common.Code;
 import shardproof.common.KnownBug;
 import shardproof.input.Inputs;
-import shardproof.input.table.TableFile;
 import shardproof.job.Job;
 import shardproof.job.QueryEngine;
 import shardproof.job.SideSettings;
@@ -272,7 +271,8 @@ class DeltaReadingsTest {
         job = Inputs.withArchive(Inputs.job(delta.folder, "id int"), leavingOut("body"));
         commit(
                 "{'type': 'struct', 'fields': [{'name': 'a', 'type': 'long'}, {'name': 'v', 'type': 'variant'}]}",
-                withStatistics(delta.write("SELECT 1 AS id, {a: 2} AS body"), "{'maxValues': {'body': {'a': " + most + "}}}"));
+                withStatistics(
+                        delta.write("SELECT 1 AS id, {a: 2} AS body"), "{'maxValues': {'body': {'a': " + most + "}}}"));
         assertReadsBack(fault);
     }
 

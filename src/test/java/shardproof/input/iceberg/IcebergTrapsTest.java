@@ -1,9 +1,4 @@
 package shardproof.input.iceberg;
-import shardproof.format.LibraryWriter;
-import org.apache.parquet.example.data.simple.SimpleGroup;
-import org.apache.parquet.example.data.Group;
-import org.apache.parquet.schema.MessageTypeParser;
-import org.apache.parquet.schema.MessageType;
 
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -46,6 +41,10 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.Literal;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +53,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
+import shardproof.format.LibraryWriter;
 import shardproof.input.Inputs;
 import shardproof.input.Split;
 import shardproof.job.Job;
@@ -225,20 +225,28 @@ class IcebergTrapsTest {
     @ParameterizedTest
     @CsvSource({"1, 1, true", "0, 1, false", "2, 1, false", "1, 0, false"})
     void soAreTheNullsOfAVariantAndTheBoundsBesideIt(long nulls, long most, boolean sound) throws Exception {
-        var body = Types.StructType.of(optional(3, "a", Types.LongType.get()), optional(4, "v", Types.VariantType.get()));
+        var body =
+                Types.StructType.of(optional(3, "a", Types.LongType.get()), optional(4, "v", Types.VariantType.get()));
         var schema = new Schema(optional(1, "id", Types.LongType.get()), optional(2, "body", body));
         iceberg = new IcebergFolder(folder, 3, schema, PartitionSpec.unpartitioned());
         MessageType stored = MessageTypeParser.parseMessageType("""
                 message m { optional int64 id = 1; optional group body = 2 { optional int64 a = 3;
                   optional group v (VARIANT(1)) = 4 { required binary metadata; required binary value; } } }""");
-        List<Group> records = List.of(new SimpleGroup(stored).append("id", 1L), new SimpleGroup(stored).append("id", 2L));
-        records.getFirst().addGroup("body").append("a", 1L).addGroup("v").append("metadata", "\1\0\0").append("value", "\4");
+        List<Group> records =
+                List.of(new SimpleGroup(stored).append("id", 1L), new SimpleGroup(stored).append("id", 2L));
+        records.getFirst()
+                .addGroup("body")
+                .append("a", 1L)
+                .addGroup("v")
+                .append("metadata", "\1\0\0")
+                .append("value", "\4");
         records.getLast().addGroup("body").append("a", 0L);
         byte[] bytes = LibraryWriter.write(stored, records, _ -> {});
         iceberg.append(DataFiles.builder(iceberg.table.spec())
                 .withPath(Files.write(folder.resolve("part.parquet"), bytes).toString())
                 .withFileSizeInBytes(bytes.length)
-                .withMetrics(new Metrics(2L, null, Map.of(4, 2L), Map.of(4, nulls), null, null, Map.of(3, bound(most)))));
+                .withMetrics(
+                        new Metrics(2L, null, Map.of(4, 2L), Map.of(4, nulls), null, null, Map.of(3, bound(most)))));
         job = Inputs.withArchive(
                 Inputs.job(folder, "id int"), new SideSettings(null, Map.of(), List.of("body"), List.of()));
         if (sound) {

@@ -33,6 +33,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ServerSocketFactory;
@@ -151,9 +152,10 @@ class AmazonTest {
         ServedObject copy = new ServedObject(9, original.eTag(), original.content(), original.headers(), List.of(9L));
         byte[] into = new byte[CONTENT.length];
 
-        assertThat(store.readChecked(put(copy), MemorySegment.ofArray(into))).isEmpty();
+        assertThat(store.readChecked(put(copy), MemorySegment.ofArray(into), _ -> {}))
+                .isEmpty();
         assertThat(into).isEqualTo(CONTENT);
-        assertThat(store.readChecked(put(original), MemorySegment.ofArray(into)))
+        assertThat(store.readChecked(put(original), MemorySegment.ofArray(into), _ -> {}))
                 .isPresent();
     }
 
@@ -223,6 +225,18 @@ class AmazonTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {9, 200_000})
+    void aReadThatIsRepeatedCountsTwice(int size) throws IOException {
+        ServedObject summed = ServedObject.of(new byte[size]).withChecksum(DefaultChecksumAlgorithm.SHA256, List.of());
+        AtomicLong fetched = new AtomicLong();
+
+        assertThat(store.readChecked(
+                        put(flipping(summed, 1)), MemorySegment.ofArray(new byte[size]), fetched::addAndGet))
+                .isPresent();
+        assertThat(fetched).hasValue(2L * size);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {9, WholeRead.PART_BYTES + 1})
     void onlyAWholeObjectsSha256IsHandedOn(int size) throws IOException {
         byte[] content = new byte[size];
@@ -231,12 +245,15 @@ class AmazonTest {
         MemorySegment into = MemorySegment.ofArray(new byte[size]);
 
         StoredFile summed = put(flipping(plain.withChecksum(DefaultChecksumAlgorithm.SHA256, List.of()), 1));
-        assertThat(store.readChecked(summed, into).orElseThrow().sha256()).contains(Sha256.hex(content));
-        assertThat(store.readChecked(put(plain), into)).isEmpty();
+        assertThat(store.readChecked(summed, into, _ -> {}).orElseThrow().sha256())
+                .contains(Sha256.hex(content));
+        assertThat(store.readChecked(put(plain), into, _ -> {})).isEmpty();
         for (ServedObject other : List.of(
                 plain.withChecksum(DefaultChecksumAlgorithm.SHA256, List.of((long) size)),
                 plain.withChecksum(DefaultChecksumAlgorithm.SHA1, List.of()))) {
-            assertThat(store.readChecked(put(other), into).orElseThrow().sha256())
+            assertThat(store.readChecked(put(other), into, _ -> {})
+                            .orElseThrow()
+                            .sha256())
                     .isEmpty();
         }
     }
@@ -262,9 +279,10 @@ class AmazonTest {
         ServedObject tagged = new ServedObject(size, eTag, otherTag.content(), otherTag.headers(), parts);
         MemorySegment into = MemorySegment.ofArray(new byte[size]);
 
-        assertThat(store.readChecked(put(tagged), into).isPresent()).isEqualTo(used);
-        assertThat(store.readChecked(put(flipping(tagged, 1000)), into)).isEmpty();
-        assertThat(store.readChecked(put(otherTag), into)).isEmpty();
+        assertThat(store.readChecked(put(tagged), into, _ -> {}).isPresent()).isEqualTo(used);
+        assertThat(store.readChecked(put(flipping(tagged, 1000)), into, _ -> {}))
+                .isEmpty();
+        assertThat(store.readChecked(put(otherTag), into, _ -> {})).isEmpty();
         assertThat(into.mismatch(MemorySegment.ofArray(content))).isEqualTo(-1);
     }
 

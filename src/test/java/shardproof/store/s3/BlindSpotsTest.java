@@ -68,6 +68,9 @@ class BlindSpotsTest {
             arc/ws=0/a.parquet.tmp -arc/ws=0/a.parquet.tmp arc/ws=0/b._COPYING_ -arc/ws=0/b._COPYING_ arc/ws=0/c.tmp-12 | []
             arc/ws=0/0000_part_00 arc/ws=0/t-000000000007 arc/ws=0/part-0-1 arc/ws=0/data_0_1_0 arc/ws=0/000001_0_copy_2 | []
             arc/ws=0/t.parquet/2024-01 | []
+            src/a/shard=0/2024-01/x.parquet src/a/shard=0/2024-01 src/a/shard=2/2024-01 | [0]
+            src/a/shard=1/batch/x.parquet src/a/shard=1/batch -src/a/shard=1/batch | [1]
+            src/a/shard=0/2024-01.parquet src/a/shard=0/000000_0 src/a/shard=0/part-0-1 src/a/shard=1/0000_part_00 | []
             arc/ws=0/3f2c1b9e-1111-4222-8333-444455556666 arc/ws=0/3f2c1b9e-1111-4222-8333-444455556666-0.parquet | []
             arc/ws=0/3f2c1b9e-1111-4222-8333-444455556666/_SUCCESS arc/ws=0/3f2c1b9e-1111-4222-8333-444455556666 | [-1]
             src/a/shard=2/7/_SUCCESS src/a/shard=2/7 | []
@@ -213,7 +216,7 @@ class BlindSpotsTest {
             List<String> shown = List.of(write(store, bucket + "a/x"));
             write(store, bucket + "b/x");
 
-            assertThat(store.listing().blindSpots(bucket, PathRange.ALL, shown, _ -> true))
+            assertThat(store.listing().blindSpots(bucket, PathRange.ALL, shown, _ -> true, _ -> false))
                     .isEmpty();
         }
     }
@@ -254,7 +257,7 @@ class BlindSpotsTest {
     private static List<String> blindSpots(Store store, String top, PathRange range) throws IOException {
         List<String> shown = new ArrayList<>();
         store.listing().visit(top, range, file -> shown.add(file.path()));
-        return store.listing().blindSpots(top, range, shown, _ -> true).stream()
+        return store.listing().blindSpots(top, range, shown, _ -> true, _ -> false).stream()
                 .map(BlindSpot::folder)
                 .toList();
     }

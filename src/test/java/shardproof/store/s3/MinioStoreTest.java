@@ -75,7 +75,7 @@ class MinioStoreTest extends S3Contract {
             List<String> shown = new ArrayList<>();
             watched.listing().visit(folder, range, file -> shown.add(file.path()));
 
-            assertThat(watched.listing().blindSpots(folder, range, shown, _ -> true))
+            assertThat(watched.listing().blindSpots(folder, range, shown, _ -> true, _ -> false))
                     .hasSize(1);
         }
         assertThat(String.join("", versions)).contains("late").doesNotContain("early");
@@ -97,7 +97,7 @@ class MinioStoreTest extends S3Contract {
         byte[] content = Bytes.concat(parts.values().toArray(byte[][]::new));
         byte[] into = new byte[content.length];
 
-        var checksum = store.readChecked(list(PathRange.ALL).getFirst(), MemorySegment.ofArray(into));
+        var checksum = store.readChecked(list(PathRange.ALL).getFirst(), MemorySegment.ofArray(into), _ -> {});
 
         assertThat(Arrays.mismatch(into, content)).isEqualTo(-1);
         assertThat(checksum.isPresent()).isEqualTo(checked);

@@ -156,7 +156,7 @@ class NamelessServerTest {
             List<String> shown =
                     list(store, bucket).stream().map(StoredFile::path).toList();
 
-            assertThat(store.listing().blindSpots(bucket, PathRange.ALL, shown, _ -> true))
+            assertThat(store.listing().blindSpots(bucket, PathRange.ALL, shown, _ -> true, _ -> false))
                     .map(BlindSpot::folder)
                     .containsExactly(bucket + "a/");
         }

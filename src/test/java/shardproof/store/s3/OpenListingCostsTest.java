@@ -88,7 +88,7 @@ class OpenListingCostsTest {
         try (Store store = Stores.open(proxy.environment())) {
             List<String> shown = new ArrayList<>();
             store.listing().visit(folder, PathRange.ALL, file -> shown.add(file.path()));
-            var hidden = store.listing().blindSpots(folder, PathRange.ALL, shown, _ -> true);
+            var hidden = store.listing().blindSpots(folder, PathRange.ALL, shown, _ -> true, _ -> false);
             checkState(shown.size() == FILES && hidden.isEmpty(), "%s files, and hidden: %s", shown.size(), hidden);
         }
     }

@@ -151,7 +151,8 @@ class RandomTreeListingTest {
         List<String> paths = new ArrayList<>();
         listing.visit(top, range, file -> paths.add(file.path()));
         // MinIO could hide a folder behind the keys a0, a00, x and y, and takes a request to clear each data file.
-        assertThat(listing.blindSpots(top, range, paths, folder -> !folder.matches(".*/(a00?|x|y|1-[^/]*)/")))
+        assertThat(listing.blindSpots(
+                        top, range, paths, folder -> !folder.matches(".*/(a00?|x|y|1-[^/]*)/"), _ -> false))
                 .isEmpty();
         return paths;
     }
