@@ -31,7 +31,7 @@ final class RandomOperatorDebt {
     /** The rows of a standing verdict that has not passed the gate. */
     Set<Item> verified = Set.of();
 
-    /** Such rows that a closed erasure has selected. Nobody owed them, and the manual does not say whether they may return. */
+    /** Such rows that a closed erasure has selected, or an acceptance has given up. An export that still has them may be refused. */
     private Set<Item> erasedLate = Set.of();
 
     boolean owes;
@@ -116,6 +116,8 @@ final class RandomOperatorDebt {
 
     void accepted(Predicate<Item> scope, Set<Item> archive) {
         Set<Item> present = Sets.filter(archive, scope::test);
+        Set<Item> expected = Sets.filter(Sets.union(required, verified), scope::test);
+        erasedLate = Sets.difference(Sets.union(erasedLate, expected), present).immutableCopy();
         required = Sets.union(Sets.filter(required, row -> !scope.test(row)), present)
                 .immutableCopy();
         verified = Set.copyOf(Sets.filter(verified, row -> !scope.test(row)));
@@ -134,7 +136,7 @@ final class RandomOperatorDebt {
         forbidden = Sets.difference(forbidden, required).immutableCopy();
     }
 
-    /** Whether a closed erasure has selected one of these late rows, so that the gate may refuse their export. */
+    /** Whether an act has taken one of these late rows, so that the gate may refuse their export. */
     boolean hasErased(Set<Item> late) {
         return !Collections.disjoint(late, erasedLate);
     }

@@ -134,6 +134,11 @@ class RandomOperatorMovesTest {
             a home does not follow a move while its top-up is refused | TOP_UP 8 98, ERASE 8 8, REWRITE 1 14, MIGRATE 10 25
             a certified shard fails after a redaction and two moves | START 3 89, ERASE 8 59, REWRITE 0 67, MIGRATE 0 57
             the gate counts an abandoned copy that an earlier verdict has read | START 3 108, TOP_UP 2 18, TOP_UP 8 97, REWRITE 0 25
+            rows with a dropped column are lost in other units | DEFAULT 8 96, TOP_UP 0 103, DEFAULT 0 107, REWRITE 0 29
+            or under other names | DEFAULT 8 96, TOP_UP 0 103, DEFAULT 0 107, REWRITE 0 31
+            a withdrawal adds a checked late row back twice | TOP_UP 2 17, GATE 2 8, ERASE 10 18, TOP_UP 0 79, WITHDRAW 0 49
+            a withdrawal outdates a top-up with an accepted row | TOP_UP 2 115, ERASE 10 63, MEND 10 101, TOP_UP 0 97, WITHDRAW 5 10
+            or takes its release for lost | TOP_UP 0 98, ACCEPT 0 37, ERASE 8 117, TOP_UP 2 4, WITHDRAW 0 115
             """)
     void whatTheHuntFoundStaysFixed(String name, String moves) {
         assertThat(failure(moves)).as(name).isNull();
@@ -145,10 +150,15 @@ class RandomOperatorMovesTest {
         assertThat(failure("ERASE 0 118, ERASE 0 97, WITHDRAW 0 3")).isNull();
     }
 
+    /** A kept export equals a backup from before the act, so only a further acceptance makes its rows owed again. */
     @Test
-    @KnownBug("a whole export that waits for the gate cannot mend the accepted loss of its late row")
-    void aWaitingExportMendsAnAcceptedLoss() {
-        assertThat(failure("START 2 8, TOP_UP 2 89, MEND 8 66, ACCEPT 2 33")).isNull();
+    void aWaitingExportMendsAnAcceptedLossOnceThatIsAcceptedToo() {
+        String mended = "TOP_UP 2 89, MEND 2 66, ACCEPT 2 33, MEND 2 5, ";
+
+        assertThat(lastStepOf(mended + "GATE 2 0")).contains("release released-rows-differ", "--gone --shards 0");
+        assertThat(lastStepOf(mended + "ACCEPT 2 15, GATE 2 0")).contains("release passed");
+        assertThat(failure(mended + "ACCEPT 2 15, GATE 2 0")).isNull();
+        assertThat(failure("START 2 8, " + mended + "ACCEPT 2 15, GATE 2 0")).isNull();
     }
 
     @Test
@@ -156,18 +166,12 @@ class RandomOperatorMovesTest {
         assertThat(failure("START 2 61, ERASE 0 97, ERASE 0 59, WITHDRAW 8 34")).isNull();
     }
 
-    @Test
-    @KnownBug(
-            "rows that were owed under an added column are not found once it is dropped and the archive has other names")
-    void aDroppedColumnOutlastsARenaming() {
-        assertThat(failure("DEFAULT 8 96, TOP_UP 0 103, DEFAULT 0 107, REWRITE 0 29"))
-                .isNull();
-    }
+    
 
     @Test
-    @KnownBug("a withdrawal adds a checked late row back twice if its source was kept")
+    @KnownBug("the withdrawal of a begun erasure adds a checked late row back twice if its source was kept")
     void aCheckedLateRowIsAddedBackOnce() {
-        assertThat(failure("TOP_UP 2 17, GATE 2 8, ERASE 10 18, TOP_UP 0 79, WITHDRAW 0 49"))
+        assertThat(failure("TOP_UP 2 17, GATE 2 8, ERASE 10 18, LOSE 0 5, TOP_UP 0 79, WITHDRAW 0 49, MEND 0 5"))
                 .isNull();
     }
 
@@ -193,6 +197,12 @@ class RandomOperatorMovesTest {
 
     private static @Nullable String failure(String moves) {
         return STRICT.failure(RandomOperatorMove.parse(moves));
+    }
+
+    private static String lastStepOf(String moves) {
+        List<RandomOperatorMove> steps = RandomOperatorMove.parse(moves);
+        String trace = STRICT.trace(steps);
+        return trace.substring(trace.lastIndexOf(steps.getLast().verb() + ": "));
     }
 
     private static RandomOperatorHunt<RandomOperatorMove> hunt(boolean strict) {

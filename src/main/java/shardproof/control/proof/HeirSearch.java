@@ -93,11 +93,11 @@ public final class HeirSearch {
                 .flatMap(shard -> custody.open(shard).stream())
                 .toList();
         var prover = new Prover(Lists.transform(open, custody::lineage), erasures);
-        // Only these proofs outlast a withdrawal. A top-up knows its base without a search.
+        // Only these proofs outlast a withdrawal.
         var unerased = new Prover(
                 open.stream()
                         .filter(owed -> !erasures.all().isEmpty()
-                                && requireNonNull(shards.get(owed.shard())).topUp() == null)
+                                && !needsErasure(owed.shard(), requireNonNull(shards.get(owed.shard())).topUp(), erasures))
                         .map(erasures::lineageBefore)
                         .toList(),
                 OpenErasures.noneOf(custody));
@@ -175,7 +175,7 @@ public final class HeirSearch {
     private Found found(int shard, EqualSides equal, Prover prover, List<Provable> unerased) {
         Home here = state.home(equal.archiveNode());
         Map<String, Home> homes = new HashMap<>();
-        Set<String> held = Stream.concat(unerased.stream(), storedBases(shard, equal.topUp()))
+        Set<String> held = unerased.stream()
                 .filter(record -> !repeats(record, equal))
                 .map(Provable::id)
                 .collect(Collectors.toCollection(TreeSet::new));
@@ -207,13 +207,12 @@ public final class HeirSearch {
                 && record.isReadAs(state.terms(), state.context().hashKey());
     }
 
-    /** A base that fits with the rows of an open erasure still does after a withdrawal. */
-    private Stream<Provable> storedBases(int shard, @Nullable TopUp topUp) {
-        if (topUp == null || topUp.erased() == null) {
-            return Stream.empty();
-        }
-        var stored = new TopUp(topUp.whole().minus(topUp.later()), topUp.later());
-        return custody.lineage(custody.open(shard)).stream().filter(record -> isBase(record, stored));
+    /** Whether the verdict is a top-up that adds only to what an open erasure leaves. */
+    private boolean needsErasure(int shard, @Nullable TopUp topUp, OpenErasures erasures) {
+        return topUp != null
+                && custody.open(shard).stream()
+                        .flatMap(owed -> erasures.lineageBefore(owed).stream())
+                        .noneMatch(record -> isBase(record, topUp));
     }
 
     /** Only a restore brings a release whose terms the job's do not include. An acceptance may have a column that the job has dropped since. */

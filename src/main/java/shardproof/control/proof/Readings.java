@@ -1,5 +1,8 @@
 package shardproof.control.proof;
 
+import com.google.common.collect.Sets;
+import java.util.stream.Stream;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -48,21 +51,29 @@ final class Readings {
         if (job.columns().containsAll(terms.columns())) {
             return hashedAs(record, table(terms, placing, SideSettings.NONE), false);
         }
-        List<ProofTask.Reading> readings =
-                new ArrayList<>(hashedAs(record, table(terms, placing, terms.archiveSettings()), true));
-        atHome(record, placing).ifPresent(table -> readings.addAll(hashedAs(record, table, true)));
-        return readings;
+        return Stream.concat(
+                        Stream.of(table(terms, placing, terms.archiveSettings())),
+                        Stream.of(record.home().settings(), asToday(record))
+                                .flatMap(settings -> rewritten(terms, placing, settings).stream()))
+                .distinct()
+                .flatMap(table -> hashedAs(record, table, true).stream())
+                .toList();
     }
 
-    /** A migration may have stored the rows under other names or in other units. Empty if their home has the same. */
-    private Optional<Job> atHome(Provable record, Placing placing) {
-        Terms terms = record.terms();
-        SideSettings home =
-                SideSettings.NONE.plusColumns(record.home().settings().forColumns(Column.names(terms.columns())));
+    /** The job's settings, and those of the record's home for the columns that the job has dropped. */
+    private SideSettings asToday(Provable record) {
+        Set<Column> dropped = Sets.difference(Set.copyOf(record.terms().columns()), Set.copyOf(job.columns()));
+        return job.archiveSettings()
+                .plusColumns(record.home().settings().forColumns(Column.names(List.copyOf(dropped))));
+    }
+
+    /** The rows may since have been stored under other names or in other units. Empty if the terms have the same. */
+    private Optional<Job> rewritten(Terms terms, Placing placing, SideSettings later) {
+        SideSettings settings = SideSettings.NONE.plusColumns(later.forColumns(Column.names(terms.columns())));
         try {
-            return home.equals(SideSettings.NONE.plusColumns(terms.archiveSettings()))
+            return settings.equals(SideSettings.NONE.plusColumns(terms.archiveSettings()))
                     ? Optional.empty()
-                    : Optional.of(table(terms, placing, home));
+                    : Optional.of(table(terms, placing, settings));
         } catch (BadInputException ofOtherColumns) {
             return Optional.empty();
         }

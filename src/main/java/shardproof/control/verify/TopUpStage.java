@@ -1,5 +1,7 @@
 package shardproof.control.verify;
 
+import shardproof.rules.custody.Remainder;
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -140,16 +142,24 @@ final class TopUpStage {
         });
     }
 
+    /** A base that fits without the help of an open erasure comes first, since its verdict outlasts a withdrawal. */
     private CompletableFuture<Candidate> fit(ShardComparison found, CompareResult.Later later, SelectedSums erased) {
         Digest archive = found.facts().comparison().archive();
-        List<Provable> bases = rule.bases(found.shard(), archive, later.rows(), erasures, erased);
-        if (bases.isEmpty()) {
-            return new BaseSearch(sides, stage.archive().join(), erasures, found.shard(), later)
-                    .find(archive, erased)
-                    .thenApply(parts -> new Candidate(found, later, parts.orElse(null), false));
+        Function<List<Provable>, Candidate> upon = bases -> new Candidate(
+                found,
+                later,
+                bases.isEmpty() ? null : TopUp.within(archive, requireNonNull(bases.getFirst().digest()), later.rows(), null),
+                TopUpRule.hasUniqueKeys(bases));
+        List<Provable> stored = rule.bases(found.shard(), archive, later.rows());
+        if (stored.stream().anyMatch(base -> Remainder.of(base).erasures().isEmpty())) {
+            return completedFuture(upon.apply(stored));
         }
-        TopUp parts = TopUp.within(archive, requireNonNull(bases.getFirst().digest()), later.rows(), null);
-        return completedFuture(new Candidate(found, later, parts, TopUpRule.hasUniqueKeys(bases)));
+        List<Provable> remainders = rule.bases(found.shard(), archive, later.rows(), erasures, erased);
+        return new BaseSearch(sides, stage.archive().join(), erasures, found.shard(), later)
+                .find(archive, erased)
+                .thenApply(parts -> parts.filter(it -> it.erased() == null || remainders.isEmpty())
+                        .map(it -> new Candidate(found, later, it, false))
+                        .orElseGet(() -> upon.apply(remainders)));
     }
 
     /** The keys of these later rows are not known, so all of the shard's are joined. */
