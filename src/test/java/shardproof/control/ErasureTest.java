@@ -11,6 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.JobStatus;
@@ -389,8 +390,8 @@ class ErasureTest extends OnErasures {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 1, 0})
-    void aTopUpAddsToTheRemainderHoweverFarTheErasureHasCome(int left) throws Exception {
+    @CsvSource({"3, 6", "1, 3", "0, 3"})
+    void aTopUpAddsToTheOwedRowsHoweverFarTheErasureHasCome(int left, int baseRows) throws Exception {
         releaseAll();
         erase(tenants(3));
         site.write(archive(3), Row.range(3, 1, left));
@@ -399,7 +400,7 @@ class ErasureTest extends OnErasures {
         assertThat(site.verify(0).shards().getFirst().verdict()).isNotEqualTo(Verdict.VERIFIED);
 
         site.write(archive(0), Row.range(0, 1, 5));
-        assertThat(site.verify(0).shards().getFirst().topUp().baseRows()).isEqualTo(3);
+        assertThat(site.verify(0).shards().getFirst().topUp().baseRows()).isEqualTo(baseRows);
         assertThat(site.deletable(0)).containsExactly("source/shard=0/late.parquet");
         site.delete("source");
         site.delete(archive(3));

@@ -166,8 +166,6 @@ class RandomOperatorMovesTest {
         assertThat(failure("START 2 61, ERASE 0 97, ERASE 0 59, WITHDRAW 8 34")).isNull();
     }
 
-    
-
     @Test
     @KnownBug("the withdrawal of a begun erasure adds a checked late row back twice if its source was kept")
     void aCheckedLateRowIsAddedBackOnce() {

@@ -14,7 +14,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.control.runtime.Futures;
 import shardproof.control.scans.ScanStage;
@@ -97,7 +96,10 @@ public final class HeirSearch {
         var unerased = new Prover(
                 open.stream()
                         .filter(owed -> !erasures.all().isEmpty()
-                                && !needsErasure(owed.shard(), requireNonNull(shards.get(owed.shard())).topUp(), erasures))
+                                && !needsErasure(
+                                        owed.shard(),
+                                        requireNonNull(shards.get(owed.shard())).topUp(),
+                                        erasures))
                         .map(erasures::lineageBefore)
                         .toList(),
                 OpenErasures.noneOf(custody));

@@ -1,8 +1,6 @@
 package shardproof.control.proof;
 
 import com.google.common.collect.Sets;
-import java.util.stream.Stream;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -10,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import shardproof.common.BadInputException;
 import shardproof.format.Meanings;
 import shardproof.job.Job;

@@ -1,7 +1,5 @@
 package shardproof.control.verify;
 
-import shardproof.rules.custody.Remainder;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -13,6 +11,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.control.proof.BaseSearch;
@@ -33,6 +32,7 @@ import shardproof.rules.Rereading;
 import shardproof.rules.TopUp;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.Provable;
+import shardproof.rules.custody.Remainder;
 import shardproof.rules.custody.TopUpRule;
 import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
@@ -148,7 +148,9 @@ final class TopUpStage {
         Function<List<Provable>, Candidate> upon = bases -> new Candidate(
                 found,
                 later,
-                bases.isEmpty() ? null : TopUp.within(archive, requireNonNull(bases.getFirst().digest()), later.rows(), null),
+                bases.isEmpty()
+                        ? null
+                        : TopUp.within(archive, requireNonNull(bases.getFirst().digest()), later.rows(), null),
                 TopUpRule.hasUniqueKeys(bases));
         List<Provable> stored = rule.bases(found.shard(), archive, later.rows());
         if (stored.stream().anyMatch(base -> Remainder.of(base).erasures().isEmpty())) {
