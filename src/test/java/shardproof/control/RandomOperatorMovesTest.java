@@ -139,6 +139,7 @@ class RandomOperatorMovesTest {
             a withdrawal adds a checked late row back twice | TOP_UP 2 17, GATE 2 8, ERASE 10 18, TOP_UP 0 79, WITHDRAW 0 49
             a withdrawal outdates a top-up with an accepted row | TOP_UP 2 115, ERASE 10 63, MEND 10 101, TOP_UP 0 97, WITHDRAW 5 10
             or takes its release for lost | TOP_UP 0 98, ACCEPT 0 37, ERASE 8 117, TOP_UP 2 4, WITHDRAW 0 115
+            an export with an accepted late row readmits erased rows | START 6 83, ERASE 3 16, TOP_UP 10 8, MEND 2 48, ERASE 3 50
             """)
     void whatTheHuntFoundStaysFixed(String name, String moves) {
         assertThat(failure(moves)).as(name).isNull();

@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.control.runtime.Futures;
 import shardproof.control.scans.ScanStage;
@@ -26,6 +27,7 @@ import shardproof.rules.Decision;
 import shardproof.rules.Placing;
 import shardproof.rules.TopUp;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
@@ -34,6 +36,7 @@ import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Proofs;
 import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.Remainder;
+import shardproof.rules.custody.SurplusRule;
 import shardproof.task.ProofTask;
 import shardproof.workstore.EvidenceStore;
 
@@ -126,9 +129,16 @@ public final class HeirSearch {
                                 .keySet(),
                         this::readings,
                         sumsOf(shards))
-                .thenApply(records -> records.stream()
-                        .filter(record -> custody.provable(record.id()) != null)
-                        .toList());
+                .thenApply(records -> records.stream().flatMap(this::listedAs).toList());
+    }
+
+    /** The custody no longer lists a remainder's former self, but it does list the records for which that stood in. */
+    private Stream<Provable> listedAs(Provable record) {
+        return record instanceof Heir former && custody.provable(former.id()) == null
+                ? former.of().stream()
+                        .flatMap(id -> Stream.ofNullable(custody.provable(id)))
+                        .filter(new SurplusRule(custody)::hasErasedRows)
+                : Stream.of(record);
     }
 
     private ScannedSums sumsOf(Map<Integer, EqualSides> shards) {
