@@ -158,7 +158,6 @@ class OutdatedRowsTest extends OnErasures {
     }
 
     @Test
-    @KnownBug("without its key index, a shard that has no release takes some erased rows for late ones")
     void evenAfterScratchIsLost() throws Exception {
         check();
         erase(tenants(3));
@@ -438,7 +437,6 @@ class OutdatedRowsTest extends OnErasures {
     }
 
     @Test
-    @KnownBug("a top-up that is released while an erasure lacks its values owes that erasure's rows again")
     void thatErasureCanBeFinishedWithoutARepeat() throws Exception {
         topUpAroundALossOfValues();
         site.delete(archive(3));

@@ -64,7 +64,8 @@ class AuditRuleTest {
     @Test
     void anArchiveThatMayBeTheSourceProvesNothingAndAMisreadOneGetsAnObjection() {
         var alias = AuditRule.Facts.ofObjection(new Refusal(Code.SIDES_OVERLAP, "a"));
-        var misread = new OwedRows(0, List.of(RELEASE), Set.of("r"), RELEASE, 6L, "", true, false, false);
+        var misread =
+                new OwedRows(0, List.of(RELEASE), Set.of("r"), RELEASE, 6L, "", true, false, OwedRows.Erased.GONE);
 
         assertThat(AuditRule.decide(OwedSamples.intact(), alias).verdict()).isEqualTo(Verdict.REFUSED);
         assertThat(AuditRule.decide(misread, NOTHING))

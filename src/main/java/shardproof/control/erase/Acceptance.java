@@ -115,6 +115,20 @@ final class Acceptance {
                         }));
     }
 
+    /** Whether a later look shows the same rows in the shards that have been accepted. */
+    CompletableFuture<Boolean> isBorneOutBy(ScannedArchive later) {
+        List<Integer> shards = custody.open().stream()
+                .filter(owed -> total.obligations.contains(owed.id()))
+                .flatMap(owed -> presentShardsOf(owed).stream())
+                .distinct()
+                .toList();
+        return Futures.each(
+                        shards,
+                        shard -> scanned.rowsOf(shard, SelectedSums.NONE)
+                                .thenCombine(later.rowsOf(shard, SelectedSums.NONE), Digest::equals))
+                .thenApply(same -> !same.contains(false));
+    }
+
     /** By the id of each open obligation whose scope has any of the tenants. */
     private Map<String, Named> namedIn(List<String> tenants) {
         ListMultimap<Integer, String> byShard = Multimaps.index(tenants, moved::shardOf);
@@ -192,7 +206,7 @@ final class Acceptance {
                 .filter(shard -> !custody.open(shard).isEmpty())
                 .distinct()
                 .toList();
-        return proofs.stillErased(owing)
+        return proofs.incomplete(owing)
                 .thenAccept(accepted::keepErased)
                 .thenCompose(noted -> proofs.search(owing))
                 .thenCompose(found -> rows.pending()

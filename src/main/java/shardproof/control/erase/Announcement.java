@@ -1,6 +1,5 @@
 package shardproof.control.erase;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
@@ -19,7 +18,6 @@ import shardproof.job.Job;
 import shardproof.job.Selector;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
-import shardproof.reconcile.Digest;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.ErasureRule;
@@ -27,7 +25,6 @@ import shardproof.rules.custody.Home;
 import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
-import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.Remainder;
 import shardproof.task.SelectedSums;
 import shardproof.task.StoredSelector;
@@ -78,6 +75,16 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                         owed -> archive.holds(owed.home()),
                         // A forgotten job may have left no digest, and nothing can be subtracted from that.
                         owed -> owed.digest() != null));
+    }
+
+    /** Whether a later look shows no fewer selected rows. It may show more, since a live archive keeps gaining some. */
+    CompletableFuture<Boolean> isBorneOutBy(ScannedArchive later) {
+        return scanned.search()
+                .selectedAnew(stored)
+                .thenCombine(
+                        later.search().selectedAnew(stored),
+                        (then, now) -> partOf(now.selected()).rows()
+                                >= partOf(then.selected()).rows());
     }
 
     private SelectedCount.Part partOf(Map<String, Long> byErasure) {
@@ -152,9 +159,9 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                                 custody,
                                 found.unproved().stream().filter(expected).toList())
                         .thenAccept(this::refuse)
-                        .thenAcceptBoth(
-                                rows.pending(),
-                                (_, pending) -> found.records().forEach(each -> noteBegun(each.record(), pending)))
+                        .thenCompose(refused -> Futures.each(
+                                total.overlapping.isEmpty() ? List.<ErasedRows.Picked>of() : found.records(),
+                                each -> rows.mayHaveBegun(each).thenAccept(total.begun::addAll)))
                         .thenCompose(judged -> rows.subtract(found.records(), stored))
                         .thenAccept(changed -> {
                             Job job = scanned.job().job();
@@ -194,14 +201,6 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                         : new ErasedRows(scanned.sides(), scanned.archive(), erasures)
                                 .find(unproved)
                                 .thenApply(ErasedRows.Found::unproved));
-    }
-
-    private void noteBegun(Provable record, SelectedSums pending) {
-        Remainder resting = Remainder.of(record);
-        Digest taken = requireNonNull(resting.takenBy(resting.taken().keySet()));
-        if (pending.changeOf(record.shard()).taken().count() < taken.count()) {
-            total.begun.addAll(resting.erasures());
-        }
     }
 
     private void refuse(List<Obligation> unproved) {

@@ -25,11 +25,9 @@ import shardproof.api.UnavailableException;
 import shardproof.certificate.ActRecord;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
-import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.Housekeeping;
 import shardproof.control.listing.LiveArchive;
 import shardproof.control.proof.ScannedArchive;
-import shardproof.control.release.ArchiveFolder;
 import shardproof.control.release.Statements;
 import shardproof.control.runtime.Alarms;
 import shardproof.control.runtime.Environment;
@@ -103,7 +101,7 @@ public record Erasing(
     }
 
     private CompletableFuture<Void> upkeep(String job, Caller caller, int attempt) {
-        CompletableFuture<Void> look = look(job, caller, true, _ -> Futures.done());
+        CompletableFuture<Void> look = look(job, caller, true, (_, _) -> Futures.done());
         return look.exceptionallyCompose(failure ->
                 attempt < MAX_ATTEMPTS && answerTo(failure).isEmpty() ? upkeep(job, caller, attempt + 1) : look);
     }
@@ -194,12 +192,13 @@ public record Erasing(
 
     private CompletableFuture<Void> accept(Caller caller, Request.Erase request, Subtraction total) {
         Selection selection = request.selection();
-        return look(request.job().name(), caller, !request.dryRun(), scanned -> {
+        return look(request.job().name(), caller, !request.dryRun(), (scanned, look) -> {
             total.fence = scanned.fence();
             return Acceptance.of(scanned, total)
-                    .thenCompose(acceptance -> selection == null
-                            ? acceptance.ofShards(request.shards())
-                            : acceptance.ofTenants(Lists.transform(selection.lines(), List::getFirst)));
+                    .thenCompose(acceptance -> (selection == null
+                                    ? acceptance.ofShards(request.shards())
+                                    : acceptance.ofTenants(Lists.transform(selection.lines(), List::getFirst)))
+                            .thenCompose(taken -> look.confirm(scanned, acceptance::isBorneOutBy)));
         });
     }
 
@@ -212,7 +211,7 @@ public record Erasing(
         return Futures.inTurn(
                         total.dryRun || jobs.size() == 1 ? List.of() : jobs,
                         job -> ledger.hasOpenErasures()
-                                ? ifUnreadable(look(job, caller, true, _ -> Futures.done()), Futures::done)
+                                ? ifUnreadable(look(job, caller, true, (_, _) -> Futures.done()), Futures::done)
                                 : Futures.done())
                 .thenCompose(tidied -> new ErasureLog(session).stage(id, folder, selector))
                 .thenCompose(stored -> subtract(named, caller, !total.dryRun && jobs.size() == 1, scanned -> {
@@ -228,9 +227,13 @@ public record Erasing(
         String first = jobs.names().getFirst();
         return Futures.inTurn(jobs.all().stream().filter(job -> !isVacated(job)).toList(), job -> {
             String name = job.job().name();
-            Function<ScannedArchive, CompletableFuture<Void>> step = announce.andThen(each -> each.examine()
-                    .thenCompose(examined -> each.subtractOwn(ledger.state(name)))
-                    .thenCompose(done -> each.subtractGuests()));
+            Step step = (scanned, look) -> {
+                Announcement each = announce.apply(scanned);
+                return each.examine()
+                        .thenCompose(examined -> each.subtractOwn(ledger.state(name)))
+                        .thenCompose(done -> each.subtractGuests())
+                        .thenCompose(done -> look.confirm(scanned, each::isBorneOutBy));
+            };
             CompletableFuture<Void> own = look(name, caller, upkeep, step);
             return name.equals(first) || !jobs.firstReadsFor(job)
                     ? own
@@ -324,9 +327,12 @@ public record Erasing(
                         : completedFuture(Optional.empty()));
     }
 
+    private interface Step {
+        CompletableFuture<Void> take(ScannedArchive scanned, ArchiveLook look);
+    }
+
     /** Lists a job's archive, reads what has changed, and shows it to {@code step}, after the erasures' upkeep if that is wanted. */
-    private CompletableFuture<Void> look(
-            String job, Caller caller, boolean upkeep, Function<ScannedArchive, CompletableFuture<Void>> step) {
+    private CompletableFuture<Void> look(String job, Caller caller, boolean upkeep, Step step) {
         return turns.take(job, (session, detector) -> {
             var housekeeping = new Housekeeping(session);
             // The results of a shard whose source is still to be released are needed for its repairs.
@@ -336,16 +342,13 @@ public record Erasing(
                                             session.state().shard(shard).sourceIsReleased()),
                             Stream.of(FileRole.ARCHIVE))
                     .toList();
-            return detector.listAndRecord(
-                            List.of(FileRole.ARCHIVE), new ChangeDetector.Scope(false, true), caller.name())
-                    .thenCompose(listing -> housekeeping
-                            .plan(listing, owners)
-                            .thenCompose(planned -> ArchiveFolder.require(session, listing))
-                            .thenCompose(there -> ScannedArchive.of(session, listing)))
-                    .thenCompose(scanned ->
-                            scanned.watch((upkeep ? new ErasureUpkeep(scanned, caller.name()).run() : Futures.done())
+            var look = new ArchiveLook(session, detector, housekeeping, caller.name());
+            return look.list()
+                    .thenCompose(listing -> look.scan(listing, owners))
+                    .thenCompose(
+                            scanned -> scanned.watch((upkeep ? new ErasureUpkeep(scanned, look).run() : Futures.done())
                                     .thenCompose(done -> scanned.withAllErasures())
-                                    .thenCompose(step)))
+                                    .thenCompose(now -> step.take(now, look))))
                     .thenCompose(done -> detector.betweenListings(housekeeping::clear));
         });
     }

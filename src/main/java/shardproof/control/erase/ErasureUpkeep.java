@@ -12,10 +12,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.Housekeeping;
 import shardproof.control.proof.ErasedRows;
 import shardproof.control.proof.ScannedArchive;
-import shardproof.control.release.ArchiveFolder;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.ListingSnapshot;
@@ -33,48 +33,77 @@ import shardproof.rules.custody.Provable;
 import shardproof.task.SelectedSums;
 
 /** Gives new records their tallies and remainders, and closes the erasures that have been carried out. */
-public record ErasureUpkeep(ScannedArchive scanned, String caller) {
+public final class ErasureUpkeep {
+    private final ScannedArchive scanned;
+    private final ArchiveLook look;
+    private final ErasedRows rows;
+
+    ErasureUpkeep(ScannedArchive scanned, ArchiveLook look) {
+        this.scanned = scanned;
+        this.look = look;
+        rows = scanned.search();
+    }
+
     /** For the end of a run. Whatever goes wrong is left to the next one. */
     public static CompletableFuture<?> after(
-            Session session, ListingSnapshot listing, Housekeeping housekeeping, String caller) {
+            Session session,
+            ChangeDetector detector,
+            ListingSnapshot listing,
+            Housekeeping housekeeping,
+            String caller) {
+        var look = new ArchiveLook(session, detector, housekeeping, caller);
         JobState job = session.state();
         List<Provable> topUps = TopUpTallies.uncounted(job);
         return job.temporary() || (topUps.isEmpty() && !session.ledger.hasOpenErasures())
                 ? Futures.done()
-                : TaskFailures.succeeds(housekeeping
-                        .plan(listing, List.of(FileRole.ARCHIVE))
-                        .thenCompose(planned -> ArchiveFolder.require(session, listing))
-                        .thenCompose(there -> ScannedArchive.of(session, listing))
+                : TaskFailures.succeeds(look.scan(listing, List.of(FileRole.ARCHIVE))
                         .thenCompose(scanned -> scanned.watch(TopUpTallies.count(scanned, topUps)
                                 .thenCompose(counted ->
                                         topUps.isEmpty() ? completedFuture(scanned) : scanned.withAllErasures())
-                                .thenCompose(now -> new ErasureUpkeep(now, caller).run()))));
+                                .thenCompose(now -> new ErasureUpkeep(now, look).run()))));
     }
 
     CompletableFuture<Void> run() {
         if (scanned.open().all().isEmpty()) {
             return Futures.done();
         }
-        ErasedRows rows = scanned.search();
         var log = new ErasureLog(scanned.session());
-        // The job of their new home answers for the obligations that a release has moved.
+        return find().thenCompose(found -> rows.pending()
+                .thenCompose(pending -> record(rows.made(), log)
+                        .thenCompose(recorded -> new MissingTallies(scanned).count(found, pending))
+                        .thenCompose(counted -> confirmed(finished(found, pending)))
+                        .thenCompose(finished -> Futures.each(seenWhole(found), job -> note(job, found, finished))
+                                .thenCompose(notes -> log.finish(notes, finished)))));
+    }
+
+    /** The job of their new home answers for the obligations that a release has moved. */
+    private CompletableFuture<ErasedRows.Found> find() {
         return rows.find(scanned.open().custody().open().stream()
-                        .filter(MoveRule.hasLeft(
-                                        scanned.job().job(),
-                                        scanned.session().ledger.custodies())
-                                .negate())
-                        .toList())
-                .thenCompose(found -> rows.pending().thenCompose(pending -> {
-                    Map<String, Boolean> finished = new TreeMap<>();
-                    scanned.open()
-                            .all()
-                            .forEach(each ->
-                                    finished.put(each.id(), isAllThere(each, found) && isDone(each, found, pending)));
-                    return record(rows.made(), log)
-                            .thenCompose(recorded -> new MissingTallies(scanned).count(found, pending))
-                            .thenCompose(counted -> Futures.each(seenWhole(found), job -> note(job, found, finished)))
-                            .thenCompose(notes -> log.finish(notes, finished));
-                }));
+                .filter(MoveRule.hasLeft(
+                                scanned.job().job(), scanned.session().ledger.custodies())
+                        .negate())
+                .toList());
+    }
+
+    /** By open erasure, whether it has been carried out. */
+    private Map<String, Boolean> finished(ErasedRows.Found found, SelectedSums pending) {
+        Map<String, Boolean> finished = new TreeMap<>();
+        scanned.open()
+                .all()
+                .forEach(each -> finished.put(each.id(), isAllThere(each, found) && isDone(each, found, pending)));
+        return finished;
+    }
+
+    private CompletableFuture<Map<String, Boolean>> confirmed(Map<String, Boolean> finished) {
+        return !finished.containsValue(true)
+                ? completedFuture(finished)
+                : look.again(scanned, finished, second -> {
+                    var upkeep = new ErasureUpkeep(second, look);
+                    return upkeep.find()
+                            .thenCombine(upkeep.rows.pending(), upkeep::finished)
+                            .thenApply(now ->
+                                    Maps.transformEntries(finished, (id, done) -> done && now.getOrDefault(id, false)));
+                });
     }
 
     /** The records of another job are looked for only once an erasure is done. */
@@ -111,7 +140,7 @@ public record ErasureUpkeep(ScannedArchive scanned, String caller) {
                 Set.of(),
                 Set.of(),
                 Set.of(),
-                scanned.session().environment.stamp(caller));
+                scanned.session().environment.stamp(look.caller()));
         return new Tallies(scanned)
                 .ofRemainders(scanned.open().custody(), made)
                 .thenCompose(tallies -> log.subtract(command, tallies));

@@ -115,6 +115,8 @@ final class Subtraction {
 
     /** Whether it selects rows whose going no digest would show. */
     boolean hasUnowedRows() {
-        return SelectedCount.of(owed).rows() < SelectedCount.of(left).rows();
+        // The owed rows are among those that are left, so exact counts that agree mean the same rows.
+        SelectedCount all = SelectedCount.of(left);
+        return !all.exact() || SelectedCount.of(owed).rows() < all.rows();
     }
 }

@@ -3,9 +3,14 @@ package shardproof.control.proof;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import com.google.common.graph.Traverser;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -93,17 +98,28 @@ public final class ArchiveProofs {
                 });
     }
 
-    /** The obligations of these shards from which an act has taken rows, unless all those are back. */
-    public CompletableFuture<List<Obligation>> stillErased(List<Integer> shards) {
-        var returned = new ReturnedRows(sides, archive, OpenErasures.noneOf(custody));
+    /** The obligations of these shards whose rows are not all found as the gate has recorded them, latest first. */
+    public CompletableFuture<List<Obligation>> incomplete(List<Integer> shards) {
+        List<Obligation> open = shards.stream()
+                .flatMap(shard -> custody.open(shard).reversed().stream())
+                .toList();
+        Traverser<Provable> verdicts =
+                Traverser.forGraph(each -> Iterables.filter(custody.heirsOf(each), heir -> heir.basis() != null));
+        var prover = Prover.ofReturns(
+                Lists.transform(open, owed -> ImmutableList.copyOf(verdicts.breadthFirst(owed))),
+                OpenErasures.noneOf(custody));
         return compare(presentAmong(shards))
-                .thenCompose(compared -> returned.find(shards, readings::own, new ScannedSums(job, readings, compared)))
-                .thenApply(back -> shards.stream()
-                        .flatMap(shard -> custody.open(shard).reversed().stream())
-                        .filter(new SurplusRule(custody)::hasErasedRows)
-                        .filter(owed -> custody.lineage(owed).stream()
-                                .noneMatch(record -> back.stream().anyMatch(record::hasRowsOf)))
-                        .toList());
+                .thenCompose(compared -> prover.byReading(
+                        files, Prover.Picks.BOTH, readings::own, new ScannedSums(job, readings, compared).sums()))
+                .thenApply(read -> {
+                    List<Obligation> found = open.stream()
+                            .filter(owed -> prover.proofOf(owed.id()) != null)
+                            .toList();
+                    var byShard = Multimaps.index(found, Obligation::shard);
+                    return open.stream()
+                            .filter(owed -> byShard.get(owed.shard()).stream().noneMatch(owed::hasRowsOf))
+                            .toList();
+                });
     }
 
     private List<Integer> presentAmong(List<Integer> shards) {
@@ -163,7 +179,7 @@ public final class ArchiveProofs {
                                             owed,
                                             wholeOf(shard, wholes, known),
                                             compared.get(shard),
-                                            returned.contains(shard))));
+                                            returned.getOrDefault(shard, OwedRows.Erased.GONE))));
                 })
                 .thenApply(all -> {
                     Map<Integer, Found> byShard = new HashMap<>();
@@ -187,7 +203,11 @@ public final class ArchiveProofs {
     }
 
     private CompletableFuture<Found> found(
-            int shard, Prover owed, Prover.@Nullable Proof whole, @Nullable Comparison comparison, boolean returned) {
+            int shard,
+            Prover owed,
+            Prover.@Nullable Proof whole,
+            @Nullable Comparison comparison,
+            OwedRows.Erased erased) {
         List<Obligation> open = custody.open(shard);
         List<Prover.Proof> proofs = Stream.concat(
                         open.stream().flatMap(each -> Stream.ofNullable(owed.proofOf(each.id()))),
@@ -230,7 +250,7 @@ public final class ArchiveProofs {
                             whole != null
                                     && whole.pick() != null
                                     && !whole.pick().erased().isEmpty(),
-                            returned || (whole == null && isAsBeforeAnAct(open, comparison))));
+                            whole == null && isAsBeforeAnAct(open, comparison) ? OwedRows.Erased.BACK : erased));
                 })
                 .thenApply(this::withRepairAdvice)
                 .thenApply(rows -> new Found(
@@ -323,23 +343,23 @@ public final class ArchiveProofs {
                                         && isOutdated(record)));
     }
 
-    /** Those of these shards without a release that have gained rows which an act has taken away. */
-    private CompletableFuture<Set<Integer>> withReturnedRows(List<Integer> shards, Prover owed, ScannedSums known) {
+    /** Whether these shards without a release have gained rows which an act has taken away. */
+    private CompletableFuture<Map<Integer, OwedRows.Erased>> withReturnedRows(
+            List<Integer> shards, Prover owed, ScannedSums known) {
         var returned = new ReturnedRows(sides, archive, erasures);
-        Set<Integer> found = new HashSet<>();
-        List<Prover.Proof> latest = shards.stream()
-                .flatMap(shard -> Stream.ofNullable(
-                        owed.proofOf(custody.open(shard).getLast().id())))
-                .toList();
         return returned.find(shards, readings::own, known)
-                .thenAccept(records -> records.forEach(record -> found.add(record.shard())))
-                .thenCompose(done -> Futures.each(
-                        latest,
-                        proof -> (proof.way() != Prover.Way.UNCHANGED_FILES && isOutdated(proof.by())
-                                        ? completedFuture(true)
-                                        : returned.exceed(proof.by()))
-                                .thenApply(back -> back && found.add(proof.by().shard()))))
-                .thenApply(done -> found);
+                .thenApply(records -> Multimaps.index(records, Provable::shard))
+                .thenCompose(back -> Futures.each(shards, shard -> {
+                    Prover.Proof last =
+                            owed.proofOf(custody.open(shard).getLast().id());
+                    boolean allBack = back.containsKey(shard)
+                            || (last != null && last.way() != Prover.Way.UNCHANGED_FILES && isOutdated(last.by()));
+                    return (allBack
+                                    ? completedFuture(OwedRows.Erased.BACK)
+                                    : returned.amongLateRows(shard, readings::own, known))
+                            .thenApply(erased -> Map.entry(shard, erased));
+                }))
+                .thenApply(ImmutableMap::copyOf);
     }
 
     /** A shard without a release may hold any further rows, until an act has changed it. */

@@ -25,6 +25,7 @@ import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.ErasedBase;
 import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.Heir;
+import shardproof.rules.custody.InheritedRemainders;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.ProofRule;
@@ -179,15 +180,14 @@ public final class ErasedRows {
         return files.sum(pick, List.of(record)).thenCombine(sums.sum(pick, open.selectors()), ProofSums::less);
     }
 
-    /** The shard's stored rows that have these keys. It finds none by keys that scratch has lost. */
-    public CompletableFuture<Digest> withKeys(Provable ofShard, SourceKeys keys) {
-        return files.sum(
-                        new ProofTask.Pick(scanned(), null, new ProofTask.Keys(keys, false), List.of()),
-                        List.of(ofShard))
-                .thenApply(found -> found.rowsOf(ofShard.shard()));
+    /** The erasures on which the record rests, unless the archive still has every row that they take from it. */
+    public CompletableFuture<Set<String>> mayHaveBegun(Picked found) {
+        Remainder resting = Remainder.of(found.record());
+        return sums.areAllThere(resting, found.record().shard(), found.pick())
+                .thenApply(unbegun -> unbegun ? Set.of() : resting.erasures());
     }
 
-    /** What the open erasures take from those rows. */
+    /** What the open erasures take from the rows in a record's scope. */
     public CompletableFuture<Remainder> pendingInScopeOf(Provable record) {
         return sums.afterAll(
                 Remainder.NONE,
@@ -220,9 +220,23 @@ public final class ErasedRows {
         }
         ErasedBase base = ErasedBase.of(custody, proof.by());
         return sums.sum(pick, open.selectors())
-                .thenCompose(
-                        selected -> base == null ? catchUp(proof.by(), pick, selected) : catchUp(base, pick, selected))
+                .thenCompose(selected -> (base == null
+                                ? catchUp(proof.by(), pick, selected)
+                                : catchUp(base, pick, selected))
+                        .thenApply(remainder -> {
+                            remainder
+                                    .filter(proof.by()::hasRowsOf)
+                                    .ifPresent(same -> inherit(proof.by(), same, selected.lost()));
+                            return remainder;
+                        }))
                 .thenApply(remainder -> remainder.map(found -> new Picked(found, pick.erasing(open.selectors()))));
+    }
+
+    /** Lost selectors select nothing, so a verdict takes its remainders from the record that it holds. {@code same} has its rows. */
+    private void inherit(Provable verdict, Provable same, Set<String> lost) {
+        for (Heir heir : new InheritedRemainders(custody, lost).of(verdict, same)) {
+            made.putIfAbsent(List.of(heir.id()), new Made(heir, heir, SelectedSums.NONE.tenants()));
+        }
     }
 
     private CompletableFuture<Optional<Provable>> catchUp(Provable record, ProofTask.Pick pick, SelectedSums selected) {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import shardproof.control.runtime.Futures;
+import shardproof.reconcile.Digest;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.Remainder;
 import shardproof.task.ProofTask;
@@ -61,6 +62,19 @@ final class PendingRows {
                         .thenApply(shared -> change.by().isEmpty() && shared.equals(resting)
                                 ? resting
                                 : shared.after(added.erasure(), change.taken())));
+    }
+
+    /** Whether every owed row that the erasures take is shown to be there still, by the pick or by one without late rows. */
+    CompletableFuture<Boolean> areAllThere(Remainder resting, int shard, ProofTask.Pick pick) {
+        Digest taken = resting.takenBy(resting.erasures());
+        CompletableFuture<Boolean> found = completedFuture(Digest.EMPTY.equals(taken));
+        for (ProofTask.Pick next : Iterables.concat(List.of(pick), withoutLateRows(shard, pick))) {
+            found = found.thenCompose(already -> already
+                    ? completedFuture(true)
+                    : change(shard, next.erasing(List.of()), open.selectors())
+                            .thenApply(left -> left.taken().equals(taken)));
+        }
+        return found;
     }
 
     /** Whether the added erasure selects a row that an earlier one does. */

@@ -4,16 +4,21 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import shardproof.control.runtime.Futures;
 import shardproof.control.scans.ScanStage;
+import shardproof.reconcile.Digest;
+import shardproof.reconcile.SourceKeys;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.ErasedKeys;
 import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
-import shardproof.rules.custody.ProofRule;
+import shardproof.rules.custody.OwedRows;
 import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.Remainder;
 import shardproof.rules.custody.SurplusRule;
@@ -21,15 +26,13 @@ import shardproof.task.ProofTask;
 
 /** Looks for erased rows that are back, in shards that may hold other rows than the owed ones, so that no single digest shows it. */
 final class ReturnedRows {
-    private final ScanStage sides;
-    private final ScanStage.Archive archive;
+    private final ScannedFiles files;
     private final OpenErasures erasures;
     private final Custody custody;
     private final SurplusRule surplus;
 
     ReturnedRows(ScanStage sides, ScanStage.Archive archive, OpenErasures erasures) {
-        this.sides = sides;
-        this.archive = archive;
+        files = ScannedFiles.ofArchive(sides, archive);
         this.erasures = erasures;
         custody = erasures.custody();
         surplus = new SurplusRule(custody);
@@ -63,27 +66,74 @@ final class ReturnedRows {
                         .toList(),
                 erasures);
         prover.byDigest(known::gives);
-        return prover.byReading(ScannedFiles.ofArchive(sides, archive), picks, readings, known.sums())
+        return prover.byReading(files, picks, readings, known.sums())
                 .thenApply(read -> Lists.transform(prover.proofs(), Prover.Proof::by));
     }
 
-    /** Whether the archive has more rows with the keys that were once verified than this remainder has. */
-    CompletableFuture<Boolean> exceed(Provable proved) {
-        if (!(proved instanceof Heir left)
-                || !Remainder.isFinal(left)
-                || !ProofRule.compares(sides.listing().state().job(), left)) {
-            return completedFuture(false);
-        }
-        return left.of().stream()
-                .flatMap(id -> Stream.ofNullable(custody.provable(id)))
-                .filter(surplus::isOutdated)
-                .flatMap(before -> Stream.ofNullable(before.basis()))
-                .flatMap(basis -> Stream.ofNullable(basis.keys()))
-                .findFirst()
-                .map(keys -> new ErasedRows(sides, archive, erasures)
-                        .withKeys(left, keys)
-                        .thenApply(rows -> rows.count() > left.digest().count()))
-                .orElseGet(() -> completedFuture(false));
+    /** Whether the rows that a shard has gained beyond a current record have keys that were once owed. */
+    CompletableFuture<OwedRows.Erased> amongLateRows(
+            int shard, Function<Provable, List<ProofTask.Reading>> readings, ScannedSums known) {
+        var erased = new ErasedKeys(custody, shard);
+        List<List<Provable>> lineages =
+                erased.reduced().stream().map(custody::lineage).toList();
+        var prover = new Prover(lineages, erasures).allowingUnbegun().accepting(surplus::admits);
+        return prover.byReading(files, Prover.Picks.BOTH, readings, known.sums())
+                .thenCompose(read -> Futures.each(lineages, lineage -> {
+                    Prover.Proof proof = prover.proofOf(lineage.getFirst().id());
+                    ProofTask.Pick pick = proof == null ? null : proof.pick();
+                    if (pick != null && pick.takesAll()) {
+                        return completedFuture(OwedRows.Erased.GONE);
+                    }
+                    SourceKeys keys = erased.everOwed().orElse(null);
+                    return pick == null || keys == null
+                            ? completedFuture(OwedRows.Erased.UNTOLD)
+                            : beside(pick, keys, lineage);
+                }))
+                .thenApply(each -> each.stream().max(Comparator.naturalOrder()).orElse(OwedRows.Erased.GONE));
+    }
+
+    private CompletableFuture<OwedRows.Erased> beside(ProofTask.Pick owed, SourceKeys keys, List<Provable> lineage) {
+        Provable first = lineage.getFirst();
+        ProofTask.Reading reading = owed.reading();
+        var keyed = new ProofTask.Pick(reading, null, files.keys(keys, false), owed.erased());
+        return areKept(keys, reading, first)
+                .thenCompose(kept -> !kept
+                        ? completedFuture(OwedRows.Erased.UNTOLD)
+                        : sum(keyed, first).thenCompose(rows -> {
+                            if (lineage.stream()
+                                    .filter(surplus::admits)
+                                    .flatMap(ReturnedRows::digestsOf)
+                                    .anyMatch(rows::equals)) {
+                                return completedFuture(OwedRows.Erased.GONE);
+                            }
+                            // Accepted rows may have other keys, and then only their files tell them from the late
+                            // ones.
+                            return sum(new ProofTask.Pick(reading, owed.only(), keyed.keys(), owed.erased()), first)
+                                    .thenApply(own -> owed.only() != null && own.equals(rows)
+                                            ? OwedRows.Erased.GONE
+                                            : OwedRows.Erased.BACK);
+                        }));
+    }
+
+    /** A task finds no row by keys that are lost, so the rows with and without them have to add up to all. */
+    private CompletableFuture<Boolean> areKept(SourceKeys keys, ProofTask.Reading reading, Provable ofShard) {
+        return Futures.each(
+                        List.of(true, false),
+                        others -> sum(new ProofTask.Pick(reading, null, files.keys(keys, others), List.of()), ofShard))
+                .thenCombine(
+                        sum(new ProofTask.Pick(reading, null), ofShard),
+                        (parts, all) -> parts.getFirst().plus(parts.getLast()).equals(all));
+    }
+
+    /** With each open erasure either finished or not begun. */
+    private static Stream<Digest> digestsOf(Provable record) {
+        Remainder resting = Remainder.of(record);
+        return Stream.ofNullable(record.digest())
+                .flatMap(rows -> resting.leftByAnyOf(resting.erasures()).map(rows::plus));
+    }
+
+    private CompletableFuture<Digest> sum(ProofTask.Pick pick, Provable ofShard) {
+        return files.sumErased(pick, List.of(ofShard), null).thenApply(found -> found.rowsOf(ofShard.shard()));
     }
 
     private List<Provable> erasedFrom(List<Obligation> owed) {

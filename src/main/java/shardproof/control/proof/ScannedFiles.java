@@ -20,6 +20,8 @@ import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Locations;
+import shardproof.ledger.JobState;
+import shardproof.reconcile.SourceKeys;
 import shardproof.rules.Placing;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.ProofRule;
@@ -111,7 +113,19 @@ record ScannedFiles(ScanStage sides, Map<Integer, ScanStage.Scans> byOwner) impl
 
     @Override
     public List<ProofTask.Keys> keysFor(Provable record) {
-        return areArchived() ? SearchedFiles.keysIn(sides.listing().state().custody(), record, null) : List.of();
+        return areArchived() ? SearchedFiles.keysIn(sides.listing().state().custody(), record, keeper()) : List.of();
+    }
+
+    ProofTask.Keys keys(SourceKeys keys, boolean others) {
+        return new ProofTask.Keys(keys, others, keeper());
+    }
+
+    /** The job that audits a copy has its own scratch, without the key indexes of the kept job. */
+    private @Nullable String keeper() {
+        JobState job = sides.listing().state();
+        return job.temporary()
+                ? job.keptAmong(sides.session().ledger.states()).context().id()
+                : null;
     }
 
     @Override

@@ -118,7 +118,12 @@ public final class Verification {
 
     /** A step that looks at the archive once more, when the verdicts have been made. */
     public interface Upkeep {
-        CompletableFuture<?> after(Session session, ListingSnapshot listing, Housekeeping housekeeping, String caller);
+        CompletableFuture<?> after(
+                Session session,
+                ChangeDetector detector,
+                ListingSnapshot listing,
+                Housekeeping housekeeping,
+                String caller);
     }
 
     public CompletableFuture<Void> run(Upkeep upkeep) {
@@ -133,7 +138,8 @@ public final class Verification {
                 .thenCompose(done -> reviewLists(lists))
                 .whenComplete((_, _) -> ticket.end())
                 .thenCompose(done -> release())
-                .thenCompose(done -> upkeep.after(session, Objects.requireNonNull(lastListing), tidying, caller))
+                .thenCompose(
+                        done -> upkeep.after(session, detector, Objects.requireNonNull(lastListing), tidying, caller))
                 .thenCompose(done -> catchUp())
                 .thenCompose(done -> new TableNames(session).catchUp())
                 // A doubt concerns only the verdicts that stand.

@@ -97,6 +97,7 @@ public final class AuditRule {
         Refusal refusal = Stream.of(
                         unproved.isEmpty() ? null : unproved(unproved),
                         facts.unaccounted(),
+                        rows.erased() == OwedRows.Erased.UNTOLD ? untold(rows.shard()) : null,
                         expiry(rows.shard(), facts),
                         alias)
                 .filter(Objects::nonNull)
@@ -195,6 +196,14 @@ public final class AuditRule {
                 && obligations.stream().anyMatch(each -> each.state() == Obligation.State.RETIRED);
     }
 
+    private static Refusal untold(int shard) {
+        return new Refusal(
+                Code.UNACCOUNTED,
+                "the shard has gained rows since an erase, and no key index is left that could tell them from the erased ones."
+                        + " Verify them against their source, or check that none of them was erased and run "
+                        + ActAdvice.accept(List.of(shard)));
+    }
+
     private static Refusal withoutDigest(Obligation release) {
         return new Refusal(
                 Code.RELEASED_TERMS_DIFFER,
@@ -203,7 +212,7 @@ public final class AuditRule {
     }
 
     private static String difference(OwedRows rows) {
-        if (rows.outdated()) {
+        if (rows.erased() == OwedRows.Erased.BACK) {
             return asBeforeAnErase(rows.shard()).reason();
         }
         Obligation lost = rows.lostRelease();

@@ -70,7 +70,7 @@ public final class OutdatingRule {
         return idsOf(Streams.stream(upwards.breadthFirst(remainder)).filter(Obligation.class::isInstance));
     }
 
-    private static Stream<Provable> parentsOf(Custody custody, Provable record) {
+    static Stream<Provable> parentsOf(Custody custody, Provable record) {
         return record instanceof Heir heir
                 ? heir.of().stream().flatMap(id -> Stream.ofNullable(custody.provable(id)))
                 : Stream.empty();

@@ -15,7 +15,7 @@ import shardproof.reconcile.Digest;
  * @param changedFiles names the files that have changed since the last proof, if the shard {@link #differs}
  * @param misread whether some rows give their digest only if Trino's timestamps are read as 0.6.0 read them
  * @param erasing whether the rows give {@code whole} only once the open erasures are carried out
- * @param outdated whether the shard holds rows in whose place an act has put others. A released one must hold just those.
+ * @param erased whether the shard holds rows in whose place an act has put others. A released one must hold just those.
  */
 public record OwedRows(
         int shard,
@@ -26,7 +26,15 @@ public record OwedRows(
         String changedFiles,
         boolean misread,
         boolean erasing,
-        boolean outdated) {
+        Erased erased) {
+    /** What has become of the rows that acts have taken, from the best to the worst. */
+    public enum Erased {
+        GONE,
+        /** The shard has late rows, and nothing tells them from those. */
+        UNTOLD,
+        BACK
+    }
+
     public OwedRows(
             int shard,
             List<Obligation> open,
@@ -34,7 +42,7 @@ public record OwedRows(
             @Nullable Provable whole,
             @Nullable Long archiveRows,
             String changedFiles) {
-        this(shard, open, proved, whole, archiveRows, changedFiles, false, false, false);
+        this(shard, open, proved, whole, archiveRows, changedFiles, false, false, Erased.GONE);
     }
 
     public List<Obligation> unproved() {
@@ -53,7 +61,7 @@ public record OwedRows(
 
     /** Whether the shard's rows are outdated, or it is released and all its rows together are those of no obligation or heir. */
     public boolean hasOtherRows() {
-        return outdated || (archiveRows != null && !isWhole() && isReleased());
+        return erased == Erased.BACK || (archiveRows != null && !isWhole() && isReleased());
     }
 
     boolean isReleased() {
@@ -61,7 +69,7 @@ public record OwedRows(
     }
 
     public OwedRows withChangedFiles(String names) {
-        return new OwedRows(shard, open, proved, whole, archiveRows, names, misread, erasing, outdated);
+        return new OwedRows(shard, open, proved, whole, archiveRows, names, misread, erasing, erased);
     }
 
     private boolean isWhole() {

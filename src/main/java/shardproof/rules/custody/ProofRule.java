@@ -51,6 +51,13 @@ public final class ProofRule {
         return ImmutableList.copyOf(heirs.breadthFirst(first));
     }
 
+    /** The records that have the very rows of this one, and those for which any of them stands in directly. */
+    static Stream<Provable> withParents(Custody custody, Provable record) {
+        return custody.lineage(custody.of(record.shard())).stream()
+                .filter(record::hasRowsOf)
+                .flatMap(same -> Stream.concat(Stream.of(same), OutdatingRule.parentsOf(custody, same)));
+    }
+
     /** Those of a lineage whose last files are worth a look, the likeliest first. */
     public static List<Provable> withFilesToTry(List<Provable> lineage) {
         return Stream.concat(Lists.reverse(lineage).stream().limit(LATEST_HEIRS), Stream.of(lineage.getFirst()))

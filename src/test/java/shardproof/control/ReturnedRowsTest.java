@@ -1,0 +1,205 @@
+package shardproof.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.control.Site.archive;
+
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.certificate.ActRecord;
+import shardproof.job.Selection;
+
+/** Erased rows never pass for late ones or become owed again, however well the counts agree. */
+class ReturnedRowsTest extends OnErasures {
+    @ParameterizedTest
+    @ValueSource(strings = {"verified before", "verified after", "checked after", "open erasure", "accepted"})
+    void someErasedRowsAreToldFromLateOnesBeside(String other) throws Exception {
+        check();
+        if (other.equals("verified before")) {
+            writeLate(0, 4);
+            site.verify();
+        }
+        eraseTenantThree();
+        switch (other) {
+            case "verified after", "checked after" -> {
+                writeLate(0, 4);
+                site.verify();
+                if (other.equals("checked after")) {
+                    check();
+                }
+            }
+            case "open erasure" -> {
+                erase(matching("body", "body 0/1", "body 0/2"));
+                site.write(archive(0), Row.range(0, 2, 3));
+            }
+            case "accepted" -> {
+                site.write(archive(0) + "-4", Row.range(0, 4, 4));
+                recorded(ask(null, true, false, 0));
+            }
+            default -> {}
+        }
+        site.write(archive(3) + "-more", Row.range(3, 9, 9));
+        assertThat(finding()).isEqualTo("0 VERIFIED");
+
+        site.write(archive(3) + "-more", Row.range(3, 1, 1));
+
+        assertThat(finding()).isEqualTo("0 released-rows-differ");
+    }
+
+    @Test
+    void soAreTheyInACopyAndByABundle() throws Exception {
+        check();
+        eraseTenantThree();
+        var auditor = new Auditor(site);
+        Path bundle = auditor.bundle();
+        for (int id : List.of(9, 1)) {
+            String expected = id == 9 ? "0 VERIFIED" : "0 released-rows-differ";
+            site.write(archive(3) + "-more", Row.range(3, id, id));
+            assertThat(auditor.findings(bundle)).containsExactly(expected);
+
+            site.move("archive", "copy");
+            site.write("job.yaml", Site.JOB.replace("archive/", "copy/"));
+            assertThat(finding()).isEqualTo(expected);
+            site.move("copy", "archive");
+            site.write("job.yaml", Site.JOB);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false"})
+    void withoutTheirKeysLateRowsPassOnceTheyAreVerifiedOrAccepted(boolean neverVerified, boolean accepted)
+            throws Exception {
+        check();
+        if (neverVerified) {
+            site.write(archive(3), Row.range(3, 1, 4));
+            recorded(ask(null, true, false, 0));
+        }
+        eraseTenantThree();
+        if (!neverVerified) {
+            site.delete("state/work/scratch");
+        }
+        passes();
+        int erased = neverVerified ? 4 : 1;
+        site.write(archive(3), Row.range(3, erased, erased));
+        assertThat(finding()).isEqualTo("0 unaccounted");
+
+        site.delete(archive(3));
+        writeLate(0, 4);
+        var _ = accepted ? recorded(ask(null, true, false, 0)) : site.verify();
+
+        passes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateRowDoesNotHideThatAnErasureHasBegun(boolean begun) throws Exception {
+        releaseAll();
+        ActRecord first = erase(tenants(3));
+        site.write(archive(3) + "-9", Row.range(3, 9, 9));
+        if (begun) {
+            site.write(archive(3), Row.range(3, 2, 3));
+        }
+        erase(matching("body", "body 3/1", "body 0/1"));
+        site.write(archive(0), Row.range(0, 2, 3));
+        site.write(archive(3), Row.range(3, 2, 3));
+        assertThat(audit().erasures()).hasSize(begun ? 2 : 1);
+
+        recorded(withdraw(first));
+        site.delete(archive(3) + "-9");
+        if (begun) {
+            site.write(archive(3), Row.all(3));
+            passes(1);
+            site.write(archive(3), Row.range(3, 2, 3));
+        }
+
+        passes();
+        site.write(archive(3), Row.all(3));
+        assertThat(finding()).isEqualTo("0 released-rows-differ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void manyLateRowsDoNotHideWhatAnAcceptanceHasGivenUp(boolean givenUp) throws Exception {
+        site.verifyAndRelease();
+        if (givenUp) {
+            site.delete(archive(3));
+        }
+        for (int id = 4; id <= 7; id++) {
+            writeLate(0, id);
+        }
+        recorded(ask(null, true, false, 0));
+
+        site.write(archive(3), Row.all(3));
+        writeLate(0, 8);
+        site.verify();
+
+        assertThat(site.check(0, null).refusal() != null).as("refused").isEqualTo(givenUp);
+        assertThat(audit().lastAudit().passed()).isEqualTo(!givenUp);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"top-up, false", "top-up, true", "whole export, false", "whole export, true", "same rows, false"})
+    void aReleaseOwesNoRowOfAnErasureThatLacksItsValues(String source, boolean redacts) throws Exception {
+        releaseWithoutValues(source, redacts ? setting(tenants(3), "body", null) : tenants(3));
+        assertThat(audit().erasures()).hasSize(1);
+
+        site.delete(archive(3));
+        if (redacts) {
+            site.write(archive(3), Lists.transform(Row.all(3), row -> row.withBody(null)));
+        }
+        site.write(archive(0), Row.range(0, 1, 2));
+        assertThat(finding()).isEqualTo("0 released-rows-differ");
+        site.write(archive(0), Row.all(0));
+
+        passes();
+        site.write(archive(3), Row.all(3));
+        assertThat(finding()).isEqualTo("0 released-rows-differ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"top-up", "whole export"})
+    void untilThatIsWithdrawn(String source) throws Exception {
+        recorded(withdraw(releaseWithoutValues(source, tenants(3))));
+        passes();
+
+        site.delete(archive(3));
+
+        assertThat(finding()).isEqualTo("0 released-rows-differ");
+    }
+
+    private ActRecord releaseWithoutValues(String source, Selection rows) throws IOException {
+        site.verify();
+        site.check(0, null);
+        if (source.equals("top-up")) {
+            releaseAll();
+        }
+        ActRecord erasure = erase(rows);
+        site.delete("state/work/scratch");
+        if (!source.equals("same rows")) {
+            writeLate(0, 4);
+        }
+        releaseAll();
+        return erasure;
+    }
+
+    private void check() throws IOException {
+        site.verify(0);
+        assertThat(site.check(0, null).refusal()).isNull();
+        site.delete("source/shard=0");
+    }
+
+    private void eraseTenantThree() throws Exception {
+        erase(tenants(3));
+        site.delete(archive(3));
+        passes();
+    }
+
+    private String finding() throws InterruptedException {
+        return new Auditor(site).findings().getFirst();
+    }
+}
