@@ -172,6 +172,26 @@ class ReturnedRowsTest extends OnErasures {
         assertThat(finding()).isEqualTo("0 released-rows-differ");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptedRowsAreOwedAlthoughAnOldCertificateWasCheckedLast(boolean byTenant) throws Exception {
+        site.verifyAndRelease();
+        String released = site.certificate(0);
+        site.delete("source");
+        passes();
+        writeLate(0, 4);
+        check();
+        site.verify();
+        assertThat(site.check(0, released).refusal()).isNull();
+        site.write(archive(3) + "-restored", Row.range(3, 8, 9));
+        recorded(byTenant ? ask(tenants(3), true, false) : ask(null, true, false, 0));
+        passes();
+
+        site.delete(archive(3) + "-restored");
+
+        assertThat(finding()).isEqualTo("0 released-rows-differ");
+    }
+
     private ActRecord releaseWithoutValues(String source, Selection rows) throws IOException {
         site.verify();
         site.check(0, null);

@@ -6,7 +6,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
-import com.google.common.collect.Streams;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -247,28 +246,18 @@ final class Acceptance {
                         || doubted.contains(owed.id()));
     }
 
-    /** Oldest first. Further rows fail no obligation, and go to the shard's last one and to its last release, which outlasts a withdrawal. */
+    /** Oldest first. Further rows fail no obligation, and go to each that can take them, since any other could prove the rest without them. */
     private Stream<Obligation> failed(OwedRows found) {
         List<Obligation> staying = found.open().stream()
                 .filter(owed -> moved.stays(owed) && ProofRule.compares(job.job(), owed))
                 .toList();
-        List<Obligation> last = found.archiveRows() == null
-                        || (staying.isEmpty() ? !found.hasOtherRows() : hasJustTheRowsOf(staying.getLast(), found))
-                ? List.of()
-                : Stream.concat(
-                                Stream.of(
-                                        Iterables.getLast(staying, found.open().getLast())),
-                                Streams.findLast(
-                                        staying.stream().filter(owed -> owed.kind() == Obligation.Kind.RELEASE))
-                                        .stream())
-                        .toList();
+        boolean hasFurtherRows = found.archiveRows() != null
+                && (staying.isEmpty() ? found.hasOtherRows() : !hasJustTheRowsOf(staying.getLast(), found));
+        List<Obligation> takers = staying.isEmpty() ? List.of(found.open().getLast()) : staying;
         return found.open().stream()
                 .filter(owed -> !found.proved().contains(owed.id())
                         || doubted.contains(owed.id())
-                        || last.contains(owed)
-                        || (!last.isEmpty()
-                                && staying.contains(owed)
-                                && !custody.erasures().isEmpty()));
+                        || (hasFurtherRows && takers.contains(owed)));
     }
 
     /** Whether the shard has no late row, and lacks none that a withdrawal would make owed again. */

@@ -101,8 +101,9 @@ public final class ErasureUpkeep {
                     var upkeep = new ErasureUpkeep(second, look);
                     return upkeep.find()
                             .thenCombine(upkeep.rows.pending(), upkeep::finished)
-                            .thenApply(now ->
-                                    Maps.transformEntries(finished, (id, done) -> done && now.getOrDefault(id, false)));
+                            .thenApply(now -> Maps.toMap(
+                                    finished.keySet(),
+                                    id -> finished.getOrDefault(id, false) && now.getOrDefault(id, false)));
                 });
     }
 
