@@ -1,4 +1,5 @@
 package shardproof.job;
+import com.google.common.base.Strings;
 
 import java.util.Collection;
 import java.util.List;
@@ -18,11 +19,11 @@ public record FileReading(@Nullable String path, SideSettings settings) {
 
     /** For the files of one {@link FileRole#owner}. */
     public static FileReading of(Job job, int owner) {
-        return new FileReading(
-                owner == FileRole.ARCHIVE
-                        ? job.archivePath()
-                        : job.sources().get(owner).path(),
-                job.settingsOf(owner));
+        return owner == FileRole.ARCHIVE ? new FileReading(job.archivePath(), job.archiveSettings()) : of(job.sources().get(owner));
+    }
+
+    public static FileReading of(Job.Source source) {
+        return new FileReading(source.path(), source.settings());
     }
 
     /** Only what decides the values of these columns in a file that is read. */
@@ -37,6 +38,43 @@ public record FileReading(@Nullable String path, SideSettings settings) {
                 && settings.skip().containsAll(other.settings.skip())
                 && settings.uncompared().containsAll(other.settings.uncompared())
                 && settings.plusColumns(other.settings).equals(settings);
+    }
+
+    /**
+     * Whether a column has the other's value wherever both get one. One name can stand for two columns of the files, for two
+     * levels of their folders, or for one column in two units. A name that the other's files lack changes none of their
+     * values. Without a unit, a file that needs one is refused, and a text for NULL gives no value.
+     */
+    public boolean agreesOn(String column, FileReading other) {
+        return settings.namesInFiles(column).containsAll(other.settings.namesInFiles(column))
+                && !other.leavesOut(column, settings)
+                && agreeWhereGiven(settings.units().get(column), other.settings.units().get(column))
+                && agreeWhereGiven(levelOf(column), other.levelOf(column));
+    }
+
+    /** Whether this leaves uncompared any of the names that {@code naming} gives a column. */
+    public boolean leavesOut(String column, SideSettings naming) {
+        return naming.namesInFiles(column).stream().anyMatch(settings.uncompared()::contains);
+    }
+
+    public boolean readsFromFolders(String column) {
+        return levelOf(column) != null;
+    }
+
+    /** The folder level that gives a column's value, by its name, or else by its place in the pattern. Null if none does. */
+    private @Nullable String levelOf(String column) {
+        String pattern = Strings.nullToEmpty(path);
+        String placeholder = "{" + Locations.placeholder(column);
+        int at = Math.max(pattern.indexOf(placeholder + "}"), pattern.indexOf(placeholder + ":"));
+        if (at < 0) {
+            return null;
+        }
+        String name = pattern.substring(pattern.lastIndexOf('/', at) + 1, at);
+        return name.isEmpty() ? pattern.substring(Locations.topFolder(pattern).length(), at) : name;
+    }
+
+    private static boolean agreeWhereGiven(@Nullable Object one, @Nullable Object other) {
+        return one == null || other == null || one.equals(other);
     }
 
     private FileReading common() {

@@ -1,4 +1,6 @@
 package shardproof.rules;
+import shardproof.job.FileRole;
+import shardproof.job.FileReading;
 
 import com.google.common.collect.Maps;
 import java.util.Collection;
@@ -109,18 +111,17 @@ public final class EditRule {
     /** Whether the job passes over the place where an optional column's values lay, at the release or under {@code since}. */
     private static boolean passesOver(Job job, String column, int shard, Release release, Job since) {
         Terms terms = Objects.requireNonNull(release.terms());
-        SideSettings source = shard < job.shardCount() ? job.settingsOf(shard) : SideSettings.NONE;
         return job.mayLack(column)
-                && (leavesOut(source, column, release.source().export().settings())
+                && ((shard < job.shardCount() && FileReading.of(job, shard).leavesOut(column, release.source().export().settings()))
                         || passesOver(job, column, terms.archivePath(), terms.archiveSettings())
                         || passesOver(job, column, since.archivePath(), since.archiveSettings()));
     }
 
     private static boolean passesOver(Job job, String column, String archivePath, SideSettings settings) {
+        FileReading earlier = new FileReading(archivePath, settings);
         // A job's path never names an optional column, so a folder that held its values is passed over now.
-        String folder = "{" + Locations.placeholder(column);
-        return leavesOut(job.archiveSettings(), column, settings)
-                || ((archivePath.contains(folder + "}") || archivePath.contains(folder + ":0"))
+        return FileReading.of(job, FileRole.ARCHIVE).leavesOut(column, settings)
+                || (earlier.readsFromFolders(column)
                         && Locations.overlap(Locations.topFolder(archivePath), Locations.topFolder(job.archivePath())));
     }
 
@@ -143,10 +144,7 @@ public final class EditRule {
         }
         for (Column column : job.columns()) {
             // The released digest has a later column as absent, which is true only if the released files lacked it.
-            boolean absentInReleasedRows = job.mayLack(column.name())
-                    && !wasUncompared(column.name(), release, terms, job)
-                    && !defaultHidesFolders(column, release, job);
-            if (!terms.columns().contains(column) && !absentInReleasedRows) {
+            if (!terms.columns().contains(column) && (!job.mayLack(column.name()) || wasUncompared(column.name(), release, terms, job) || defaultHidesFolders(column, release, job))) {
                 return "the columns: " + column.name()
                         + " may be added only if it is optional or has a default, and was not uncompared";
             }
@@ -200,9 +198,9 @@ public final class EditRule {
 
     /** Whether a side's files could hold the column at the release, under any name that the job now gives it there. */
     private static boolean wasUncompared(String column, Release release, Terms terms, Job job) {
-        SideSettings inSource = release.source().export().settings();
-        return leavesOut(terms.archiveSettings(), column, job.archiveSettings())
-                || job.sources().stream().anyMatch(source -> leavesOut(inSource, column, source.settings()));
+        FileReading inSource = FileReading.of(release.source().export());
+        return new FileReading(terms.archivePath(), terms.archiveSettings()).leavesOut(column, job.archiveSettings())
+                || job.sources().stream().anyMatch(source -> inSource.leavesOut(column, source.settings()));
     }
 
     /** Whether the released source left out folders that gave the column other values than its default. */
@@ -212,11 +210,6 @@ public final class EditRule {
                 && job.sources().stream()
                         .flatMap(source -> source.settings().namesInFiles(column.name()).stream())
                         .anyMatch(name -> leftOut.contains(name + "="));
-    }
-
-    /** Whether a side leaves uncompared any of the names that {@code naming} gives a column. */
-    private static boolean leavesOut(SideSettings side, String column, SideSettings naming) {
-        return naming.namesInFiles(column).stream().anyMatch(side.uncompared()::contains);
     }
 
     /** A default says what the released files held, even in a column that was added since. */

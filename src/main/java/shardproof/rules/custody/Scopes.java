@@ -1,4 +1,6 @@
 package shardproof.rules.custody;
+import shardproof.job.FileRole;
+import shardproof.job.FileReading;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,23 +29,14 @@ public final class Scopes {
                         && readAlike(job, job.shardColumn(), owed));
     }
 
-    /**
-     * One name in two jobs can stand for two columns of the archive, for two levels of its folders, or for one column in two
-     * units. A name that the home's files lack changes none of their values. Without a unit, a file that needs one is refused.
-     */
     private static boolean readAlike(Job job, String column, Obligation owed) {
-        SideSettings own = job.archiveSettings();
-        SideSettings home = owed.home().settings();
-        String level = levelOf(column, job.archivePath());
-        String homeLevel = levelOf(column, owed.home().path());
-
-        return own.namesInFiles(column).containsAll(home.namesInFiles(column))
-                && own.namesInFiles(column).stream().noneMatch(name -> isAnotherColumn(name, column, owed))
-                && agreeWhereGiven(own.units().get(column), home.units().get(column))
-                && agreeWhereGiven(level, homeLevel)
+        FileReading own = FileReading.of(job, FileRole.ARCHIVE);
+        FileReading home = new FileReading(owed.home().path(), owed.home().settings());
+        return own.agreesOn(column, home)
+                && own.settings().namesInFiles(column).stream().noneMatch(name -> isAnotherColumn(name, column, owed))
                 // A default stands in for the folder that the home has read, or for its other default.
                 && (!job.mayLack(column)
-                        || (homeLevel == null
+                        || (!home.readsFromFolders(column)
                                 && job.columns().stream()
                                         .anyMatch(each -> each.name().equals(column)
                                                 && owed.terms().columns().contains(each))));
@@ -51,25 +44,9 @@ public final class Scopes {
 
     private static boolean isAnotherColumn(String name, String column, Obligation owed) {
         SideSettings home = owed.home().settings();
-        return home.uncompared().contains(name)
-                || owed.terms().columns().stream()
+        return owed.terms().columns().stream()
                         .anyMatch(other -> !other.name().equals(column)
                                 && home.namesInFiles(other.name()).contains(name));
-    }
-
-    private static boolean agreeWhereGiven(@Nullable Object one, @Nullable Object other) {
-        return one == null || other == null || one.equals(other);
-    }
-
-    /** The folder level that gives a column's value, by its name, or else by its place in the pattern. Null if none does. */
-    private static @Nullable String levelOf(String column, String pattern) {
-        String placeholder = "{" + Locations.placeholder(column);
-        int at = Math.max(pattern.indexOf(placeholder + "}"), pattern.indexOf(placeholder + ":"));
-        if (at < 0) {
-            return null;
-        }
-        String name = pattern.substring(pattern.lastIndexOf('/', at) + 1, at);
-        return name.isEmpty() ? pattern.substring(Locations.topFolder(pattern).length(), at) : name;
     }
 
     /** Whether no value lies both in the range of the job and in another over these columns. */
