@@ -85,6 +85,15 @@ class WriterNotesTest {
     }
 
     @Test
+    void anOldInstantInARevisedZoneIsRefusedAndStillAuditedAsItWasRead() throws FileFault {
+        TestFile old = file(micros("1850-01-01T11:07:48Z", true), VERSION, "4.1.2", LEGACY, "", ZONE, "Asia/Almaty");
+        refused(TIMESTAMP, old, "CORRECTED");
+        deferred(TIMESTAMP, old, Tables.ARCHIVE, "1850-01-01T11:00:00Z");
+        String later = "1900-01-01T00:00:00Z";
+        assertThat(shown(TIMESTAMP, file(micros(later, true), VERSION, "4.1.2", LEGACY, "", ZONE, "Asia/Almaty"))).isEqualTo(later);
+    }
+
+    @Test
     void anOldValueIsRefusedOnlyIfTheFileDoesNotSayEnough() throws FileFault {
         String old = "1899-12-31T23:59:59Z";
         refused(TIMESTAMP, file(micros(old, true), VERSION, "2.4.8"), "does not say");

@@ -1,4 +1,7 @@
 package shardproof.format.parquet;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import java.util.Set;
 
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -26,6 +29,15 @@ record DayCount(long agreesFromSecond, @Nullable ZoneId hybridZone, boolean once
     private static final long GREGORIAN_SECOND = startOf(LocalDate.of(1582, 10, 15));
     private static final long ZONES_AGREE_SECOND = startOf(LocalDate.of(1900, 1, 1));
 
+    /** Spark shifts by frozen tables. These zones have been revised since, so the JDK cannot undo that shift. */
+    private static final Set<String> REVISED_ZONES = Set.copyOf(Splitter.on(CharMatcher.whitespace()).splitToList("""
+            Africa/Blantyre Africa/Bujumbura Africa/Gaborone Africa/Harare Africa/Kigali Africa/Lubumbashi
+            Africa/Lusaka Africa/Maputo Africa/Windhoek America/Asuncion America/Chihuahua America/Godthab
+            America/Matamoros America/Nipigon America/Nuuk America/Ojinaga America/Rainy_River
+            America/Scoresbysund America/Thunder_Bay America/Yellowknife Antarctica/Casey Antarctica/Vostok
+            Asia/Almaty Asia/Amman Asia/Choibalsan Asia/Damascus Asia/Manila Asia/Qostanay Europe/Uzhgorod
+            Europe/Zaporozhye CET CST6CDT EET EST5EDT MET MST7MDT PST8PDT WET"""));
+
     static DayCount hybrid(ZoneId zone, boolean onceReadAsIso) {
         return new DayCount(zone.equals(ZoneOffset.UTC) ? GREGORIAN_SECOND : ZONES_AGREE_SECOND, zone, onceReadAsIso);
     }
@@ -38,6 +50,10 @@ record DayCount(long agreesFromSecond, @Nullable ZoneId hybridZone, boolean once
         return new DayCount(ZONES_AGREE_SECOND, null, false);
     }
 
+    boolean isInRevisedZone() {
+        return hybridZone != null && REVISED_ZONES.contains(hybridZone.getId());
+    }
+
     /** The instant that has, by ISO's count, the date and time of day that the writer meant. */
     long toIso(long epochSecond) {
         return epochSecond >= agreesFromSecond ? epochSecond : rebase(epochSecond);
@@ -46,7 +62,7 @@ record DayCount(long agreesFromSecond, @Nullable ZoneId hybridZone, boolean once
     private long rebase(long epochSecond) {
         if (hybridZone == null) {
             throw new InvalidValueException("the value is so old that the legacy calendar of Spark or Hive may have"
-                    + " shifted it, and the file does not say by how much");
+                    + " shifted it, and the file does not say by how much. Have Spark write it anew, with its rebase modes for writing set to CORRECTED");
         }
         try {
             Calendar hybrid = new GregorianCalendar(TimeZone.getTimeZone(hybridZone));

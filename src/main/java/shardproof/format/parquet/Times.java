@@ -45,6 +45,9 @@ record Times(int perSecond, DayCount dayCount, boolean hasInfinity, boolean only
         if (count.onceReadAsIso() && (former || count.hybridZone() == null)) {
             count = lenient ? DayCount.ISO : DayCount.unknownDates(true);
         }
+        if (count.isInRevisedZone() && !lenient) {
+            count = DayCount.unknownZone();
+        }
         // The greatest count of nanoseconds is a day in 2262, which other writers mean as it stands.
         return new Times(stored.parameter(), count, !former && (!nanos || writer.isDuckDb()), false);
     }
