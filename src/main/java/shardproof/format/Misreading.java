@@ -70,6 +70,18 @@ public enum Misreading {
             "Have an engine rewrite the file",
             SPARK,
             PYICEBERG),
+    ZERO_PARTITION("the file leaves it to its partition, whose value is zero, false or empty", Cure.REWRITE, PYICEBERG),
+    NULL_LIST_OF_STRUCTS(
+            "a list or map of structs is NULL in it, and is read as an empty one",
+            "Keep the column as JSON text on both sides",
+            PYICEBERG),
+    NARROW_BOUNDS("its bounds are those of the narrower type that it had before", Cure.REWRITE, PYICEBERG),
+    CHANGED_STRUCT_IN_LIST(
+            "a struct in its list or map has other fields than the table gives it", Cure.REWRITE, DELTA_RS),
+    MISSING_BOUNDS(
+            "the log has bounds for the file, but none for this column",
+            "Set the table's property delta.dataSkippingStatsColumns to the columns that have bounds in every file",
+            DELTA_RS),
     NEGATIVE_PARTITION("its partition value is a negative decimal", Cure.REPARTITION, DELTA_RS),
     DOUBLE_PARTITION("its partition value is a double that no float equals", Cure.REPARTITION, PYICEBERG),
     FIXED_PARTITION("its partition value is of the type fixed", Cure.REPARTITION, SPARK);
@@ -79,6 +91,7 @@ public enum Misreading {
                 "Have an engine read the file as plain Parquet and insert its rows, then take the file out of the table";
         static final String NO_BOUNDS =
                 "Leave the column out of the table's property delta.dataSkippingStatsColumns, and have Spark rewrite the file";
+        static final String REWRITE = "Have Spark rewrite the file";
         static final String REPARTITION = "Partition the table by another column";
     }
 

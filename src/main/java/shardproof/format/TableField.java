@@ -38,7 +38,7 @@ public record TableField(
      * What engines take for true of every row.
      *
      * @param padded the characters to which Spark pads a text, or 0
-     * @param existsDefault whether Spark reads a value of its own where a file lacks the field
+     * @param existsDefault whether some engine reads a value of its own where a file lacks the field
      * @param unknown a key of the field's metadata that may change how engines read it
      */
     public record Declared(

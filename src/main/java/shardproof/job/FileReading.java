@@ -1,6 +1,6 @@
 package shardproof.job;
-import com.google.common.base.Strings;
 
+import com.google.common.base.Strings;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +19,9 @@ public record FileReading(@Nullable String path, SideSettings settings) {
 
     /** For the files of one {@link FileRole#owner}. */
     public static FileReading of(Job job, int owner) {
-        return owner == FileRole.ARCHIVE ? new FileReading(job.archivePath(), job.archiveSettings()) : of(job.sources().get(owner));
+        return owner == FileRole.ARCHIVE
+                ? new FileReading(job.archivePath(), job.archiveSettings())
+                : of(job.sources().get(owner));
     }
 
     public static FileReading of(Job.Source source) {
@@ -48,7 +50,8 @@ public record FileReading(@Nullable String path, SideSettings settings) {
     public boolean agreesOn(String column, FileReading other) {
         return settings.namesInFiles(column).containsAll(other.settings.namesInFiles(column))
                 && !other.leavesOut(column, settings)
-                && agreeWhereGiven(settings.units().get(column), other.settings.units().get(column))
+                && agreeWhereGiven(
+                        settings.units().get(column), other.settings.units().get(column))
                 && agreeWhereGiven(levelOf(column), other.levelOf(column));
     }
 

@@ -1,6 +1,4 @@
 package shardproof.rules;
-import shardproof.job.FileRole;
-import shardproof.job.FileReading;
 
 import com.google.common.collect.Maps;
 import java.util.Collection;
@@ -14,6 +12,8 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import shardproof.job.FileReading;
+import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.job.SideSettings;
@@ -112,7 +112,11 @@ public final class EditRule {
     private static boolean passesOver(Job job, String column, int shard, Release release, Job since) {
         Terms terms = Objects.requireNonNull(release.terms());
         return job.mayLack(column)
-                && ((shard < job.shardCount() && FileReading.of(job, shard).leavesOut(column, release.source().export().settings()))
+                && ((shard < job.shardCount()
+                                && FileReading.of(job, shard)
+                                        .leavesOut(
+                                                column,
+                                                release.source().export().settings()))
                         || passesOver(job, column, terms.archivePath(), terms.archiveSettings())
                         || passesOver(job, column, since.archivePath(), since.archiveSettings()));
     }
@@ -144,7 +148,10 @@ public final class EditRule {
         }
         for (Column column : job.columns()) {
             // The released digest has a later column as absent, which is true only if the released files lacked it.
-            if (!terms.columns().contains(column) && (!job.mayLack(column.name()) || wasUncompared(column.name(), release, terms, job) || defaultHidesFolders(column, release, job))) {
+            if (!terms.columns().contains(column)
+                    && (!job.mayLack(column.name())
+                            || wasUncompared(column.name(), release, terms, job)
+                            || defaultHidesFolders(column, release, job))) {
                 return "the columns: " + column.name()
                         + " may be added only if it is optional or has a default, and was not uncompared";
             }

@@ -90,7 +90,8 @@ class WriterNotesTest {
         refused(TIMESTAMP, old, "CORRECTED");
         deferred(TIMESTAMP, old, Tables.ARCHIVE, "1850-01-01T11:00:00Z");
         String later = "1900-01-01T00:00:00Z";
-        assertThat(shown(TIMESTAMP, file(micros(later, true), VERSION, "4.1.2", LEGACY, "", ZONE, "Asia/Almaty"))).isEqualTo(later);
+        assertThat(shown(TIMESTAMP, file(micros(later, true), VERSION, "4.1.2", LEGACY, "", ZONE, "Asia/Almaty")))
+                .isEqualTo(later);
     }
 
     @Test

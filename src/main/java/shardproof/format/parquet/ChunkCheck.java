@@ -176,6 +176,9 @@ final class ChunkCheck {
             try {
                 load();
                 checkLevels(entries, count, decoded);
+                if (!flat && count < entries && context.engines != null) {
+                    defer(context.engines.levelFault(chunk.leaf, decoded.definitions, entries));
+                }
                 if (page.nulls == 0 && count < entries && flat) {
                     throw FileFault.damaged("a page's header wrongly counts no NULLs, so Polars shifts its values");
                 }

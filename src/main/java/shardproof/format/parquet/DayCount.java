@@ -1,8 +1,7 @@
 package shardproof.format.parquet;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import java.util.Set;
-
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -11,6 +10,7 @@ import java.time.ZoneOffset;
 import java.util.Calendar;
 import java.util.GregorianCalendar;
 import java.util.List;
+import java.util.Set;
 import java.util.TimeZone;
 import org.jspecify.annotations.Nullable;
 import shardproof.row.InvalidValueException;
@@ -30,7 +30,8 @@ record DayCount(long agreesFromSecond, @Nullable ZoneId hybridZone, boolean once
     private static final long ZONES_AGREE_SECOND = startOf(LocalDate.of(1900, 1, 1));
 
     /** Spark shifts by frozen tables. These zones have been revised since, so the JDK cannot undo that shift. */
-    private static final Set<String> REVISED_ZONES = Set.copyOf(Splitter.on(CharMatcher.whitespace()).splitToList("""
+    private static final Set<String> REVISED_ZONES =
+            Set.copyOf(Splitter.on(CharMatcher.whitespace()).splitToList("""
             Africa/Blantyre Africa/Bujumbura Africa/Gaborone Africa/Harare Africa/Kigali Africa/Lubumbashi
             Africa/Lusaka Africa/Maputo Africa/Windhoek America/Asuncion America/Chihuahua America/Godthab
             America/Matamoros America/Nipigon America/Nuuk America/Ojinaga America/Rainy_River
@@ -61,8 +62,9 @@ record DayCount(long agreesFromSecond, @Nullable ZoneId hybridZone, boolean once
 
     private long rebase(long epochSecond) {
         if (hybridZone == null) {
-            throw new InvalidValueException("the value is so old that the legacy calendar of Spark or Hive may have"
-                    + " shifted it, and the file does not say by how much. Have Spark write it anew, with its rebase modes for writing set to CORRECTED");
+            throw new InvalidValueException(
+                    "the value is so old that the legacy calendar of Spark or Hive may have"
+                            + " shifted it, and the file does not say by how much. Have Spark write it anew, with its rebase modes for writing set to CORRECTED");
         }
         try {
             Calendar hybrid = new GregorianCalendar(TimeZone.getTimeZone(hybridZone));

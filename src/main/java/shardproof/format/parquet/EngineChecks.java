@@ -30,6 +30,12 @@ sealed class EngineChecks permits TableReadBack {
         return null;
     }
 
+    /** Takes the definition levels of some entries of a nested leaf. */
+    @Nullable
+    FileFault levelFault(int leaf, Levels definitions, int entries) {
+        return null;
+    }
+
     /** The first trap that some values of a leaf fall into, given their chunk's statistics. */
     final @Nullable FileFault valueFault(int leaf, @Nullable Claims statistics, StoredValues values, int count) {
         if (!trapsByLeaf.containsKey(leaf)) {

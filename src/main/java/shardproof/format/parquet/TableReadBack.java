@@ -2,10 +2,13 @@ package shardproof.format.parquet;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.BitSet;
 import java.util.List;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.FieldRepetitionType;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.ColumnMatch;
@@ -25,6 +28,9 @@ final class TableReadBack extends EngineChecks {
     private final Writer writer;
     private final TableMatch match;
     private final BitSet paired = new BitSet();
+
+    /** By their first leaf, the definition levels from which optional lists and maps of structs are not NULL. */
+    private final ListMultimap<Integer, Integer> listsOfStructs = ArrayListMultimap.create();
 
     private @Nullable FileFault schemaFault;
 
@@ -55,6 +61,18 @@ final class TableReadBack extends EngineChecks {
         return fault != null ? fault : formFault(StoredForms.readersOf(format, encoding), column, encoding.name());
     }
 
+    @Override
+    @Nullable
+    FileFault levelFault(int leaf, Levels definitions, int entries) {
+        for (int level : listsOfStructs.get(leaf)) {
+            if (definitions.countReaching(0, entries, level - 1) > definitions.countReaching(0, entries, level)) {
+                return Misreading.NULL_LIST_OF_STRUCTS.fault(
+                        readers, schema.leaves().get(leaf).name(), "");
+            }
+        }
+        return null;
+    }
+
     private void find(String column, TableField field, List<Field> stored) throws FileFault {
         int position = match.position(field, stored);
         TableField.Declared declared = requireNonNullElse(field.declared(), TableField.Declared.NOTHING);
@@ -68,17 +86,30 @@ final class TableReadBack extends EngineChecks {
             }
             pair(column, field, Shape.of(found));
         } else if (declared.existsDefault()) {
-            note(Misreading.EXISTS_DEFAULT.fault(readers, column, FileFault.quote(field.name())));
+            Misreading other =
+                    format == TableSettings.Format.DELTA ? Misreading.EXISTS_DEFAULT : Misreading.ZERO_PARTITION;
+            note(other.fault(readers, column, FileFault.quote(field.name())));
         }
     }
 
     private void pair(String column, TableField field, Shape shape) throws FileFault {
         List<QueryEngine> shown = List.of();
         String layout = "";
+        if ((shape.kind() == Shape.Kind.LIST || shape.kind() == Shape.Kind.MAP)
+                && shape.members().getLast().kind() == Shape.Kind.STRUCT
+                && shape.field().element().repetition_type == FieldRepetitionType.OPTIONAL) {
+            listsOfStructs.put(shape.field().firstLeaf(), shape.defined());
+        }
         if (shape.kind() == Shape.Kind.STRUCT && field.type() == ColumnType.STRUCT) {
             match.requireAnyField(field, shape.field().children());
+            List<Field> stored = shape.field().children();
+            boolean same = stored.size() == field.children().size();
             for (TableField child : field.children()) {
-                find(column, child, shape.field().children());
+                find(column, child, stored);
+                same &= match.position(child, stored) != ColumnMatch.ABSENT;
+            }
+            if (!same && shape.field().repetition() > 0) {
+                note(Misreading.CHANGED_STRUCT_IN_LIST.fault(readers, column, ""));
             }
             return;
         } else if (shape.kind() == Shape.Kind.MAP && field.type() == ColumnType.MAP) {

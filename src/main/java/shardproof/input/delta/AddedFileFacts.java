@@ -80,6 +80,9 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
             } else {
                 addWidths(field, List.of(), claims);
                 addClaims(field, List.of(), statistics.of(field), records, claims, flaws);
+                if (lacksBounds(field, statistics, records)) {
+                    flaws.add(new TableFile.Flaw(field.name(), Misreading.MISSING_BOUNDS));
+                }
                 fields.add(field);
             }
         }
@@ -107,6 +110,16 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
                 claims,
                 flaws,
                 Uncompared.of(others, otherClaims));
+    }
+
+    /** delta-rs takes a missing bound for NULL, and then finds no row by the column, not even a NULL that is not counted. */
+    private boolean lacksBounds(TableField field, Statistics all, @Nullable Long records) {
+        String name = field.storedNames().getFirst();
+        return hasBounds(field)
+                && schema.indexed().contains(name)
+                && !(records != null && records.equals(count(all.nulls().path(name))))
+                && ((all.least().isObject() && !all.least().hasNonNull(name))
+                        || (all.most().isObject() && !all.most().hasNonNull(name)));
     }
 
     private boolean isPartition(TableField field) {
@@ -163,8 +176,9 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
         }
     }
 
+    /** No engine skips by the bounds of other types, and Spark's checkpoints drop them. */
     private static boolean hasBounds(TableField field) {
-        return !field.type().isNested() && field.type() != ColumnType.BYTES;
+        return !field.type().isNested() && field.type() != ColumnType.BYTES && field.type() != ColumnType.BOOL;
     }
 
     /** Engines skip nothing by statistics that they cannot parse. */
@@ -229,10 +243,6 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
             return HEX.formatHex(out.array(), 0, out.size());
         }
         String text = stated.asString();
-        // This bound claims nothing, so a file stays the same when Spark's checkpoint drops it.
-        if (field.type() == ColumnType.BOOL && text.equals(String.valueOf(upper))) {
-            return null;
-        }
         try {
             byte[] value = parse(field, text);
             if (!upper || field.type() != ColumnType.TIMESTAMP || value.length < Encoding.TIMESTAMP_BYTES) {

@@ -27,11 +27,13 @@ final class DeltaSchema extends TableSchema<JsonNode> {
      * @param partitioned the physical names of the partition columns
      * @param shifted those of the columns whose instants Spark may take in another zone than UTC, unless they name one
      * @param flaws those that every file has
+     * @param indexed the columns whose bounds delta-rs expects of every file that has any
      */
     record Bound(
             TableBinding binding,
             Set<String> partitioned,
             Set<String> shifted,
+            Set<String> indexed,
             List<TableField> uncompared,
             List<GeneratedPartition> generated,
             List<TableFile.Flaw> flaws) {}

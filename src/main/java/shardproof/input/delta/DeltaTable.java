@@ -2,10 +2,13 @@ package shardproof.input.delta;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -53,6 +56,8 @@ final class DeltaTable {
             "materializePartitionColumns",
             "rowTracking");
 
+    private static final String STATS_COLUMNS = "delta.dataSkippingStatsColumns";
+    private static final int INDEXED_COLUMNS = 32;
     private static final int VERSION_WITH_MAPPING = 2;
     private static final int VERSION_WITH_FEATURES = 3;
 
@@ -61,6 +66,7 @@ final class DeltaTable {
     private final Set<String> features;
     private final String mappingMode;
     private final JsonNode schema;
+    private final JsonNode configuration;
     private final List<String> partitionColumns;
 
     DeltaTable(String path, JsonNode protocol, JsonNode metadata) throws InputException {
@@ -76,7 +82,7 @@ final class DeltaTable {
                             .valueStream()
                             .map(JsonNode::asString)
                             .collect(toSet());
-            JsonNode configuration = metadata.path("configuration");
+            configuration = metadata.path("configuration");
             // The property means nothing unless the protocol enables it.
             mappingMode = features.contains(COLUMN_MAPPING)
                     ? configuration
@@ -149,12 +155,45 @@ final class DeltaTable {
                             .filter(column -> !inUtc && DeltaSchema.holdsInstants(column))
                             .map(fields::physicalName)
                             .collect(toSet()),
+                    indexed(columns, partitions),
                     fields.uncompared(projection, columns),
                     generated,
                     flaws);
         } catch (JacksonException e) {
             throw TableFaults.damaged(path, "the table's schema is malformed");
         }
+    }
+
+    /** Only delta-rs's reader for pyarrow expects bounds, and that opens no table with other features. */
+    private Set<String> indexed(List<JsonNode> columns, List<JsonNode> partitions) {
+        if (!Set.of("timestampNtz").containsAll(features)) {
+            return Set.of();
+        }
+        if (configuration.hasNonNull(STATS_COLUMNS)) {
+            return Set.copyOf(Splitter.on(',')
+                    .trimResults(CharMatcher.anyOf(" `"))
+                    .splitToList(configuration.path(STATS_COLUMNS).asString()));
+        }
+        int most = configuration.path("delta.dataSkippingNumIndexedCols").asInt(INDEXED_COLUMNS);
+        Set<String> names = new HashSet<>();
+        int leaves = 0;
+        for (JsonNode column : columns) {
+            if (most < 0 || Math.max(names.size(), leaves) < most) {
+                names.add(column.path("name").asString());
+            }
+            leaves += partitions.contains(column) ? 0 : leavesOf(column);
+        }
+        return names;
+    }
+
+    private static int leavesOf(JsonNode column) {
+        return Math.max(
+                1,
+                column.path("type")
+                        .path("fields")
+                        .valueStream()
+                        .mapToInt(DeltaTable::leavesOf)
+                        .sum());
     }
 
     private void requireSupported(String what, String name, Set<String> supported) throws InputException {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
@@ -29,11 +30,15 @@ import shardproof.input.table.Uncompared;
 import shardproof.job.TableSettings;
 import shardproof.row.ColumnType;
 import shardproof.row.Encoder;
+import shardproof.row.Encoding;
+import shardproof.row.Values;
 
 /** Turns a manifest's entry into what it says of the table's columns. */
 final class DataFileFacts {
     /** Only Parquet's magic number comes before it. */
     private static final long FIRST_ROW_GROUP_OFFSET = 4;
+
+    private static final Pattern ZEROS = Pattern.compile("false|-?[0.:]+|1970-01-01[T 0.:Z]*");
 
     private final TableMetadata table;
     private final TableBinding.Match match;
@@ -129,10 +134,24 @@ final class DataFileFacts {
                 if (!claim.claimsNothing()) {
                     claims.add(claim);
                 }
-                bound.add(claim.bind(field));
+                bound.add(withPartition(field, claim));
             }
         }
         return bound;
+    }
+
+    /** pyiceberg passes over a partition value that Python takes for false. */
+    private static TableField withPartition(TableField field, FieldClaim claim) {
+        TableField bound = claim.bind(field);
+        if (bound.absent() == null || bound.absent().equals(field.absent())) {
+            return bound;
+        }
+        boolean zero = switch (field.type()) {
+            case STRING, BYTES, UUID -> bound.absentValue().length == Encoding.HEADER_BYTES;
+            default ->
+                ZEROS.matcher(Values.text(field.type(), bound.absentValue())).matches();
+        };
+        return zero ? bound.declaring(new TableField.Declared(field.declared() != null, 0, true, null)) : bound;
     }
 
     private FieldClaim claim(Entry entry, Integer id, List<String> names) throws InputException {
@@ -146,6 +165,11 @@ final class DataFileFacts {
                     entry.path,
                     "its column " + FileFault.quote(names.getLast())
                             + " was promoted from a date to a timestamp; have an engine rewrite the file");
+        }
+        if (lower != null
+                && lower.remaining() == Integer.BYTES
+                && (type.typeId() == Type.TypeID.LONG || type.typeId() == Type.TypeID.DOUBLE)) {
+            entry.flaws.add(new TableFile.Flaw(names.getFirst(), Misreading.NARROW_BOUNDS));
         }
         List<FieldClaim.Partition> partitions = new ArrayList<>();
         PartitionSpec spec = entry.spec;

@@ -1,11 +1,10 @@
 package shardproof.rules.custody;
-import shardproof.job.FileRole;
-import shardproof.job.FileReading;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import shardproof.job.FileReading;
+import shardproof.job.FileRole;
 import shardproof.job.Job;
-import shardproof.job.Locations;
 import shardproof.job.RangeBounds;
 import shardproof.job.SideSettings;
 import shardproof.row.Column;
@@ -45,8 +44,8 @@ public final class Scopes {
     private static boolean isAnotherColumn(String name, String column, Obligation owed) {
         SideSettings home = owed.home().settings();
         return owed.terms().columns().stream()
-                        .anyMatch(other -> !other.name().equals(column)
-                                && home.namesInFiles(other.name()).contains(name));
+                .anyMatch(other -> !other.name().equals(column)
+                        && home.namesInFiles(other.name()).contains(name));
     }
 
     /** Whether no value lies both in the range of the job and in another over these columns. */

@@ -30,10 +30,12 @@ class SparkZonesTest {
             DayCount count = DayCount.hybrid(ZoneId.of(zone).normalized(), false);
             JsonNode starts = table.path("switches");
             for (int span = 0; span + 1 < starts.size() && !count.isInRevisedZone(); span++) {
-                long second = (starts.path(span).asLong() + starts.path(span + 1).asLong()) / 2;
+                long second =
+                        (starts.path(span).asLong() + starts.path(span + 1).asLong()) / 2;
                 try {
                     if (second < count.agreesFromSecond()
-                            && count.toIso(second) != second + table.path("diffs").path(span).asLong()) {
+                            && count.toIso(second)
+                                    != second + table.path("diffs").path(span).asLong()) {
                         differing.add(zone);
                     }
                     compared++;
@@ -47,8 +49,12 @@ class SparkZonesTest {
     }
 
     private static JsonNode sparksTables() throws Exception {
-        Result.of(Result.process(Path.of("."), "scripts/install-tools", "spark")).expect(0);
-        try (Stream<Path> jars = Files.find(Path.of(".tools/spark/lib"), 5, (path, _) -> path.getFileName().toString().startsWith("spark-sql-api"));
+        Result.of(Result.process(Path.of("."), "scripts/install-tools", "spark"))
+                .expect(0);
+        try (Stream<Path> jars = Files.find(
+                        Path.of(".tools/spark/lib"),
+                        5,
+                        (path, _) -> path.getFileName().toString().startsWith("spark-sql-api"));
                 FileSystem jar = FileSystems.newFileSystem(jars.collect(onlyElement()))) {
             return Json.MAPPER.readTree(Files.readAllBytes(jar.getPath("julian-gregorian-rebase-micros.json")));
         }

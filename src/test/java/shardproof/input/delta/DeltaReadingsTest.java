@@ -174,14 +174,52 @@ class DeltaReadingsTest {
     }
 
     @Test
-    void aCheckpointThatDropsTheBoundsOfBothBooleansChangesNoFile() throws Exception {
-        assertOutlastsACheckpointWithoutBounds(false);
+    void aCheckpointThatDropsTheBoundsOfABooleanChangesNoFile() throws Exception {
+        assertOutlastsACheckpointWithout("{'minValues': {'body': true}, 'maxValues': {'body': true}}");
     }
 
     @Test
-    @KnownBug("a checkpoint that drops a file's bounds voids its verdicts")
+    @KnownBug("a checkpoint that keeps no statistics voids its files' verdicts")
     void aCheckpointThatDropsAnyOtherBoundChangesNoFile() throws Exception {
-        assertOutlastsACheckpointWithoutBounds(true);
+        assertOutlastsACheckpointWithout("{'minValues': {'id': 1}, 'maxValues': {'id': 1}}");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'a'  | 'maxValues': {'id': 1, 'body': 'a'}               | ``                                      |
+            'a'  | 'nullCount': {}                                   | ``                                      |
+            NULL | 'maxValues': {'id': 1}, 'nullCount': {'body': 1}  | ``                                      |
+            NULL | 'maxValues': {'id': 1}                            | ``                                      | none for this
+            'a'  | 'minValues': {'id': 1}                            | ``                                      | none for this
+            'a'  | 'minValues': {'id': 1}                            | 'delta.dataSkippingNumIndexedCols': '2' | none for this
+            'a'  | 'minValues': {'id': 1}                            | 'delta.dataSkippingNumIndexedCols': '1' |
+            'a'  | 'minValues': {'id': 1}                            | 'delta.dataSkippingStatsColumns': 'id'  |
+            """)
+    void aFileWithBoundsNeedsThemForEachIndexedColumn(String value, String statistics, String property, String fault)
+            throws Exception {
+        ObjectNode add = delta.write("SELECT 1 AS id, " + value + "::VARCHAR AS body");
+        delta.commit(
+                protocol(),
+                metadata(COLUMNS, "", property),
+                withStatistics(add, "{'numRecords': 1, " + statistics + "}"));
+        assertReadsBack(fault);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            [{b: 1, a: 2}]       |
+            [{a: 2}]             | other fields
+            [{a: 2, c: 3}]       | other fields
+            [{a: 2, b: 1, c: 3}] | other fields
+            """)
+    void aStructInAListHasTheTablesFields(String value, String fault) throws Exception {
+        job = Inputs.job(delta.folder, "id int", "body list<struct<a: int, b: int>>");
+        commit("""
+                {'type': 'array', 'elementType': {'type': 'struct', 'fields': [
+                  {'name': 'a', 'type': 'long'}, {'name': 'b', 'type': 'long'}]}}""", delta.write("SELECT 1 AS id, " + value + " AS body"));
+        assertReadsBack(fault);
+        job = Inputs.inTable(job, TableSettings.Format.DELTA, List.of(QueryEngine.DELTA_RS));
+        assertReadsBack(null);
     }
 
     @ParameterizedTest
@@ -280,10 +318,10 @@ class DeltaReadingsTest {
         return new SideSettings(null, Map.of(), List.of(column), List.of());
     }
 
-    private void assertOutlastsACheckpointWithoutBounds(boolean least) throws IOException {
+    private void assertOutlastsACheckpointWithout(String statistics) throws IOException {
         job = Inputs.job(delta.folder, "id int", "body bool");
         ObjectNode add = delta.write("SELECT 1 AS id, true AS body");
-        commit("'boolean'", withStatistics(add, "{'minValues': {'body': " + least + "}, 'maxValues': {'body': true}}"));
+        commit("'boolean'", withStatistics(add, statistics));
         StoredFile before = Inputs.splits(DeltaFolder.input(job)).getFirst().identity();
         delta.checkpoint(
                 ".checkpoint.parquet",

@@ -38,7 +38,10 @@ import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.expressions.Literal;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.apache.parquet.example.data.Group;
@@ -57,7 +60,9 @@ import shardproof.format.LibraryWriter;
 import shardproof.input.Inputs;
 import shardproof.input.Split;
 import shardproof.job.Job;
+import shardproof.job.QueryEngine;
 import shardproof.job.SideSettings;
+import shardproof.job.TableSettings;
 import shardproof.store.StoredFile;
 
 /** Tables whose data files are sound, and whose metadata would make an engine show other rows. */
@@ -255,6 +260,69 @@ class IcebergTrapsTest {
             assertThatThrownBy(this::rows).hasMessageContaining(most == 0 ? "bounds" : "NULL");
             assertThat(refusal()).isEqualTo(READ_BACK);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "int, int, 0, 10",
+        "boolean, bool, false, true",
+        "double, float, 0.0, 0.5",
+        "'decimal(9,2)', decimal, 0.00, 0.01",
+        "date, date, 1970-01-01, 1970-01-10",
+        "string, string, '', 0"
+    })
+    void aZeroMayNotBeLeftToThePartition(String type, String jobType, String zero, String other) throws Exception {
+        var schema = new Schema(
+                optional(1, "id", Types.LongType.get()), optional(2, "body", Types.fromPrimitiveString(type)));
+        iceberg = new IcebergFolder(
+                folder,
+                2,
+                schema,
+                PartitionSpec.builderFor(schema).identity("body").build());
+        job = Inputs.job(folder, "id int", "body " + jobType);
+        iceberg.append(iceberg.write("SELECT 1 AS id", "FIELD_IDS {id: 1}", 1).withPartitionPath("body=" + other));
+        iceberg.append(iceberg.write("SELECT 2 AS id, '" + zero + "'::" + type + " AS body", IDS, 1)
+                .withPartitionPath("body=" + zero));
+        assertThat(rows()).hasSize(2);
+        iceberg.append(iceberg.write("SELECT 3 AS id", "FIELD_IDS {id: 1}", 1).withPartitionPath("body=" + zero));
+        assertMisleadsOnlyPyiceberg("zero, false or empty");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aListOrMapOfStructsMayBeEmptyOrAbsentButNotNull(boolean map) throws Exception {
+        var struct = Types.StructType.of(optional(5, "a", Types.LongType.get()));
+        var body = map
+                ? Types.MapType.ofOptional(3, 4, Types.LongType.get(), struct)
+                : Types.ListType.ofOptional(3, struct);
+        iceberg = new IcebergFolder(
+                folder,
+                2,
+                new Schema(optional(1, "id", Types.LongType.get()), optional(2, "body", body)),
+                PartitionSpec.unpartitioned());
+        iceberg.table
+                .updateProperties()
+                .set(
+                        TableProperties.DEFAULT_NAME_MAPPING,
+                        NameMappingParser.toJson(MappingUtil.create(iceberg.table.schema())))
+                .commit();
+        job = Inputs.job(folder, "id int", map ? "body map<int, struct<a: int>>" : "body list<struct<a: int>>");
+        String query = "FROM (VALUES (1, %s), (2, %%s)) t(id, body)"
+                .formatted(map ? "MAP {1: {a: 1}, 2: NULL}" : "[{a: 1}, NULL]");
+        iceberg.append(iceberg.write(query.formatted(map ? "MAP {}" : "[]"), "", 2));
+        iceberg.append(iceberg.write("SELECT 3 AS id", "", 1));
+        assertThat(rows()).hasSize(3);
+        iceberg.append(iceberg.write(query.formatted("NULL"), "", 2));
+        assertMisleadsOnlyPyiceberg("an empty one");
+    }
+
+    @Test
+    void aWidenedColumnMayNotKeepItsNarrowBounds() throws Exception {
+        Map<Integer, ByteBuffer> narrow = Map.of(1, Conversions.toByteBuffer(Types.IntegerType.get(), 1));
+        iceberg(2)
+                .append(iceberg.write("SELECT 1 AS id, 'b' AS body", IDS, 1)
+                        .withMetrics(new Metrics(1L, null, null, null, null, narrow, narrow)));
+        assertMisleadsOnlyPyiceberg("narrower");
     }
 
     @ParameterizedTest
@@ -636,6 +704,13 @@ class IcebergTrapsTest {
     private DeleteFile createWithoutTheFirstRow() throws IOException {
         DataFile data = create(2);
         return iceberg.delete(iceberg.positions(data, List.of(0L)));
+    }
+
+    private void assertMisleadsOnlyPyiceberg(String cause) throws Exception {
+        assertThatThrownBy(this::rows).hasMessageContaining(cause);
+        assertThat(refusal()).isEqualTo(READ_BACK);
+        job = Inputs.inTable(job, TableSettings.Format.ICEBERG, List.of(QueryEngine.PYICEBERG));
+        assertThat(rows()).isNotEmpty();
     }
 
     private List<String> rows() throws Exception {
