@@ -73,6 +73,14 @@ public record Rereading(
                 .toList());
     }
 
+    /** The job's columns that a release's digest has as absent from every file. */
+    public static List<String> addedSince(Release release, Job job) {
+        Terms terms = release.terms();
+        return Column.names(job.columns()).stream()
+                .filter(column -> terms != null && !Column.names(terms.columns()).contains(column))
+                .toList();
+    }
+
     /** What was found while all of a release's files were there, and can no longer be seen. */
     public static @Nullable Refusal earlierFinding(Release release, Decision.Source standIn) {
         return Boolean.FALSE.equals(release.borneOut())

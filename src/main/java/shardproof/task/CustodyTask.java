@@ -1,5 +1,6 @@
 package shardproof.task;
 
+import shardproof.job.SideSettings;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.nio.file.Files;
 import java.time.Instant;
@@ -117,9 +118,19 @@ public sealed interface CustodyTask<R extends Result> extends Task<R> {
     record Unlinked(String node, List<Files> now, List<Page> released)
             implements CustodyTask<CustodyResult.Recognized> {}
 
-    /** Looks in {@code now} for all files of any of these spans, below another folder. It needs none of their pages. */
+    /**
+     * Looks in {@code now} for the files of lost pages, below another folder.
+     *
+     * @param spans are found only with all of their files
+     * @param roster has files that are also found one by one
+     * @param unreleased spans without fingerprints, in which any file counts that is unchanged since {@code verifiedAt}
+     */
     @JsonTypeName("renamed")
-    record Renamed(List<Span> spans, List<Files> now) implements CustodyTask<CustodyResult.Recognized> {}
+    record Renamed(List<Span> spans, List<FingerprintsRef> roster, List<Span> unreleased, Instant verifiedAt, List<Files> now) implements CustodyTask<CustodyResult.Recognized> {}
+
+    /** Finds a file of these pages whose footer has any of the job's {@code columns}. */
+    @JsonTypeName("find-columns")
+    record FindColumns(SideSettings side, List<Page> pages, List<String> columns) implements CustodyTask<Result.Named> {}
 
     /** Some released files' fingerprints in the evidence area, and the spans of their pages. */
     record FingerprintsRef(String sha256, List<Span> spans) {}

@@ -1,5 +1,8 @@
 package shardproof.worker;
 
+import shardproof.task.Result;
+import com.google.common.collect.Lists;
+import java.util.Collections;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -57,6 +60,34 @@ record SourceInspection(TaskContext context, Manifests manifests) {
         return new CustodyResult.Traits(distinct.stream().reduce(SourceTraits.NONE, SourceTraits::and), whole.get());
     }
 
+    Result.Named withColumns(CustodyTask.FindColumns task) throws IOException {
+        List<String> found = new ArrayList<>();
+        for (Page page : task.pages()) {
+            ReadAhead.forPath(page.span().first())
+                    .within(context.budgetBytes / 2)
+                    .forEach(
+                            found.isEmpty() ? filesWithRows(page) : List.<StoredFile>of(),
+                            file -> Math.min(file.size(), FOOTER_BYTES),
+                            file -> mayHaveAny(task, file),
+                            (file, has) -> found.addAll(has && found.isEmpty() ? List.of(file.path()) : List.of()));
+        }
+        return new Result.Named(found);
+    }
+
+    /** A file that is gone or changed is never printed for deletion. */
+    private boolean mayHaveAny(CustodyTask.FindColumns task, StoredFile file) throws IOException {
+        try {
+            return !Collections.disjoint(columnsOf(file, task.side()), task.columns());
+        } catch (FileFault e) {
+            return true;
+        } catch (UncheckedIOException e) {
+            if (e.getCause() instanceof FileChangedException) {
+                return false;
+            }
+            throw e.getCause();
+        }
+    }
+
     CustodyResult.Tables tables(CustodyTask.FindTables task) throws IOException {
         List<Page> pages = new ArrayList<>(task.pages());
         if (task.node() != null) {
@@ -88,16 +119,7 @@ record SourceInspection(TaskContext context, Manifests manifests) {
     private SourceTraits withFooter(SourceTraits byPath, StoredFile file, SideSettings side, Runnable onUnread)
             throws StoreAccessException {
         try {
-            Set<String> present = new HashSet<>();
-            for (FileDescription.FileColumn stored : ParquetReader.describe(new RangedContent(context.store, file))
-                    .columns()) {
-                for (Column column : context.job.columns()) {
-                    if (side.namesInFiles(column.name()).contains(stored.name())) {
-                        present.add(column.name());
-                    }
-                }
-            }
-            return byPath.having(present);
+            return byPath.having(columnsOf(file, side));
         } catch (FileFault e) {
             onUnread.run();
             return byPath;
@@ -108,5 +130,14 @@ record SourceInspection(TaskContext context, Manifests manifests) {
             onUnread.run();
             return e.getCause() instanceof FileChangedException ? SourceTraits.NONE : byPath;
         }
+    }
+
+/** Those of the job's columns that a file's footer has. */
+    private Set<String> columnsOf(StoredFile file, SideSettings side) throws FileFault {
+        List<String> stored = Lists.transform(
+                ParquetReader.describe(new RangedContent(context.store, file)).columns(), FileDescription.FileColumn::name);
+        return Column.names(context.job.columns()).stream()
+                .filter(column -> !Collections.disjoint(side.namesInFiles(column), stored))
+                .collect(Collectors.toSet());
     }
 }

@@ -1,5 +1,7 @@
 package shardproof.control;
 
+import java.util.List;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -9,20 +11,46 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Both sides have the same names and bytes, so only the files' identities tell a renamed source from a renamed archive. */
 class RenamedSourceTest extends OnRestores {
     @ParameterizedTest
-    @CsvSource({"source, released-file-in-archive", "copy, VERIFIED"})
-    void anAuditKnowsARenamedSourceWithoutItsManifest(String folder, String finding) throws Exception {
+    @CsvSource({
+        "source, false, released-file-in-archive",
+        "source, true, released-file-in-archive",
+        "copy, false, VERIFIED",
+        "copy, true, VERIFIED"
+    })
+    void anAuditKnowsARenamedSourceWithoutItsManifest(String folder, boolean changed, String finding) throws Exception {
         for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
             site.write(Site.source(workspace).replace("source/", "copy/"), Row.all(workspace));
         }
         site.write("job.yaml", withArchive("copy"));
         site.verifyAndRelease();
-        site.close();
-        site.delete("state/work");
 
-        Files.move(site.path(folder), site.path("moved"));
-        site.write("job.yaml", withArchive("moved"));
+        wipeAndRename(folder, changed);
 
         assertThat(findings()).containsExactly("0 " + finding, "1 " + finding, "2 " + finding);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"source, released-file-in-archive", "later, VERIFIED"})
+    void oneThatWasOnlyCheckedIsKnownByItsNamesAndItsAge(String folder, String finding) throws Exception {
+        site.verify();
+        assertThat(site.check(0, null).refusal()).isNull();
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            site.write(Site.source(workspace).replace("source/", "later/"), Row.all(workspace));
+        }
+
+        wipeAndRename(folder, true);
+
+        assertThat(findings()).startsWith("0 " + finding);
+    }
+
+    private void wipeAndRename(String folder, boolean changed) throws IOException {
+        site.close();
+        site.delete("state/work");
+        Files.move(site.path(folder), site.path("moved"));
+        for (int workspace = 0; changed && workspace < Site.WORKSPACES; workspace++) {
+            site.write(Site.source(workspace).replace("source/", "moved/") + "-empty", List.<Row>of());
+        }
+        site.write("job.yaml", withArchive("moved"));
     }
 
     private static String withArchive(String folder) {

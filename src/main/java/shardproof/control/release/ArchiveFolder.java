@@ -1,5 +1,11 @@
 package shardproof.control.release;
 
+import shardproof.task.CustodyResult;
+import shardproof.rules.custody.Custody;
+import shardproof.manifest.Span;
+import shardproof.control.scans.ReleasedFingerprints;
+import java.util.Comparator;
+import java.time.Instant;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
@@ -147,13 +153,35 @@ public final class ArchiveFolder {
                         List.copyOf(listing.chunks().get(FileRole.ARCHIVE)),
                         CustodyTask.Recognize.By.LOCAL_VERSION)
                 .ofCovered();
-        // Refusing for a lost manifest would stop the audit of any archive that has moved. The gate searches again, by
-        // age.
-        return TaskFailures.ifLost(
-                        session.run(task),
-                        () -> session.run(new CustodyTask.Renamed(
-                                pages.stream().map(Page::span).distinct().toList(), task.now())))
+        return TaskFailures.ifLost(session.run(task), () -> withoutManifests(session, listing, task))
                 .thenApply(found -> releasedRefusals(found.paths()));
+    }
+
+    /** Refusing for a lost manifest would stop the audit of any archive that has moved. The gate searches again, by age. */
+    private static CompletableFuture<CustodyResult.Recognized> withoutManifests(
+            Session session, ListingSnapshot listing, CustodyTask.Recognize search) {
+        Custody own = session.state().custody();
+        List<ClearedFileRule> rules = ClearedFileRule.of(session.job, own.obligations());
+        List<ReleasedFingerprints> sources = rules.stream()
+                .flatMap(rule -> rule.covering().stream())
+                .flatMap(owed -> Stream.ofNullable(owed.basis())
+                        .map(basis -> new ReleasedFingerprints(session, owed.shard(), basis.source())))
+                .distinct()
+                .toList();
+        List<Span> unreleased = sources.stream()
+                .filter(each -> !each.complete()
+                        && !own.isReleased(each.shard())
+                        && listing.chunks().get(each.shard()).isEmpty())
+                .flatMap(each -> each.source().pages().stream())
+                .map(Page::span)
+                .toList();
+        Instant now = session.environment.clock().instant();
+        Instant verifiedAt = rules.stream().map(rule -> rule.madeBefore(now)).max(Comparator.naturalOrder()).orElse(now);
+        List<Span> spans = search.pages().stream().map(Page::span).distinct().toList();
+        return ReleasedFingerprints.run(
+                session,
+                sources.stream().filter(ReleasedFingerprints::complete).toList(),
+                roster -> new CustodyTask.Renamed(spans, roster, unreleased, verifiedAt, search.now()));
     }
 
     private static List<Refusal> releasedRefusals(List<String> paths) {

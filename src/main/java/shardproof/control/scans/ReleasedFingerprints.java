@@ -1,5 +1,8 @@
 package shardproof.control.scans;
 
+import shardproof.ledger.JobState;
+import java.util.function.Function;
+import java.util.ArrayList;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.hash.HashCode;
@@ -40,7 +43,7 @@ public record ReleasedFingerprints(Session session, int shard, Decision.Source s
     /** The parts under way for a whole job, though each shard may have one. */
     private static final int PARTS_AT_ONCE = 64;
 
-    boolean complete() {
+    public boolean complete() {
         return parts().stream().allMatch(pages -> kept(pages) != null);
     }
 
@@ -56,23 +59,29 @@ public record ReleasedFingerprints(Session session, int shard, Decision.Source s
 
     /** The fingerprints must be {@link #complete}. Workers read them from the work store, which gets them on demand. */
     CompletableFuture<CustodyResult.Matched> match(List<Task.Files> files) {
-        List<List<Page>> parts = parts();
-        List<FingerprintPart> kept =
-                parts.stream().map(pages -> Objects.requireNonNull(kept(pages))).toList();
-        CustodyTask.Match task = new CustodyTask.Match(
-                Streams.zip(
-                                kept.stream(),
-                                parts.stream(),
-                                (part, pages) -> new CustodyTask.FingerprintsRef(
-                                        part.sha256(),
-                                        pages.stream().map(Page::span).toList()))
-                        .toList(),
-                files);
+        return run(session, List.of(this), roster -> new CustodyTask.Match(roster, files));
+    }
+
+    /** Runs a task on the fingerprints of several sources, under the same terms. */
+    public static <R extends CustodyResult> CompletableFuture<R> run(
+            Session session,
+            List<ReleasedFingerprints> sources,
+            Function<List<CustodyTask.FingerprintsRef>, CustodyTask<R>> taskOf) {
+        List<FingerprintPart> kept = new ArrayList<>();
+        List<CustodyTask.FingerprintsRef> roster = new ArrayList<>();
+        for (ReleasedFingerprints each : sources) {
+            for (List<Page> pages : each.parts()) {
+                kept.add(Objects.requireNonNull(each.kept(pages)));
+                roster.add(new CustodyTask.FingerprintsRef(
+                        kept.getLast().sha256(), pages.stream().map(Page::span).toList()));
+            }
+        }
+        CustodyTask<R> task = taskOf.apply(roster);
         return session.run(task).exceptionallyCompose(failure -> {
             List<String> lost =
                     TaskFailedException.of(failure) instanceof Result.Lost names ? names.names() : List.of();
             return kept.stream().map(FingerprintPart::sha256).anyMatch(Set.copyOf(lost)::contains)
-                    ? session.offLoop(() -> store(kept)).thenCompose(stored -> session.run(task))
+                    ? session.offLoop(() -> store(session, kept)).thenCompose(stored -> session.run(task))
                     : CompletableFuture.failedFuture(failure);
         });
     }
@@ -129,7 +138,7 @@ public record ReleasedFingerprints(Session session, int shard, Decision.Source s
                         session.job.name(), id(pages), shard, source.files(), made.part())));
     }
 
-    private int store(List<FingerprintPart> parts) throws IOException {
+    private static int store(Session session, List<FingerprintPart> parts) throws IOException {
         EvidenceStore evidence = session.environment.evidence();
         for (FingerprintPart part : parts) {
             evidence.put(part.content().bytes());
@@ -142,7 +151,10 @@ public record ReleasedFingerprints(Session session, int shard, Decision.Source s
     }
 
     private @Nullable FingerprintPart kept(List<Page> pages) {
-        return session.ledger.fingerprintPart(session.job.name(), id(pages));
+        JobState own = session.state();
+// A copy that audits another folder has none of its own.
+JobState kept = own.temporary() ? own.keptAmong(session.ledger.states()) : own;
+        return session.ledger.fingerprintPart(kept.job().name(), id(pages));
     }
 
     private String id(List<Page> pages) {

@@ -1,5 +1,6 @@
 package shardproof.control.verify;
 
+import shardproof.task.CustodyTask;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Collections;
@@ -75,7 +76,7 @@ record ReleasedFiles(ScanStage sides, int shard, Decision.Source released) {
             Release release = Objects.requireNonNull(state.release());
             CompletableFuture<Optional<Refusal>> fault = known != null || allRead
                     ? completedFuture(Optional.ofNullable(known))
-                    : faultOfRest(scans, release);
+                    : faultOfRest(scans, release).thenCompose(found -> found.isPresent() ? completedFuture(found) : laterColumn(scans, release));
             CompletableFuture<Optional<Digest>> digest = allRead
                     ? digest(archive)
                             .thenCompose(rows -> remember(release, rows).thenApply(done -> Optional.of(rows)))
@@ -128,6 +129,22 @@ record ReleasedFiles(ScanStage sides, int shard, Decision.Source released) {
             }
             return Optional.empty();
         }));
+    }
+
+    /** An earlier reader may have passed over a column without a word, so that no edit is refused for adding it. */
+    private CompletableFuture<Optional<Refusal>> laterColumn(ScanStage.Scans scans, Release release) {
+        Session session = sides.session();
+        List<String> added = Rereading.addedSince(release, session.job);
+        if (added.isEmpty() || scans.all().isEmpty() || released.export().readsDatabase()) {
+            return completedFuture(Optional.empty());
+        }
+        var search = new CustodyTask.FindColumns(session.job.sources().get(shard).settings(), scans.pages(), added);
+        return sides.failures()
+                .watch(session.run(search))
+                .thenApply(found -> found.names().stream()
+                        .findFirst()
+                        .map(path -> Refusal.at(
+                                Code.RELEASED_TERMS_DIFFER, path, "holds a column that the release did not compare")));
     }
 
     /** A chunk that was not scanned has a fault in its files, or else could not be read. */
