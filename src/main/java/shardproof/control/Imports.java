@@ -25,10 +25,13 @@ import shardproof.job.ShardSet;
 import shardproof.ledger.Command;
 import shardproof.ledger.Entry;
 import shardproof.ledger.ErasureCommand;
+import shardproof.ledger.History;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Outcome;
 import shardproof.rules.custody.ActAdvice;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.FormerBundle;
+import shardproof.rules.custody.RestoreRule;
 import shardproof.task.JobContext;
 
 /** Brings a bundle's job into the ledger. Used only on the leader's loop. */
@@ -52,7 +55,7 @@ record Imports(Intake intake) {
                                             admitted -> before == null ? Futures.done() : recallShelvedActs(before))
                                     .thenCompose(recalled -> intake.offLoop(() -> {
                                         keepKeys(request.temporary() ? null : before);
-                                        return owedBy(export, request.temporary());
+                                        return besideKept(export, owedBy(export, request.temporary()));
                                     }))
                                     .thenCompose(owed -> commit(caller, export, owed, request, name)))
                     .thenCompose(outcome -> intake.removals()
@@ -94,6 +97,20 @@ record Imports(Intake intake) {
         Custody owed =
                 temporary ? export.owedAsRestored() : export.owedAsRestored().watching(List.of());
         return owed.remembering(shelvedIds(owed));
+    }
+
+    private Custody besideKept(JobExport export, Custody owed) {
+        JobState kept = intake.ledger().find(export.job().name());
+        if (kept == null || !export.isFormer()) {
+            return owed;
+        }
+        FormerBundle bundle = new FormerBundle(owed, kept.custody()).withoutNeedlessDoubts();
+        long moves = kept.custody().stored().moves();
+        return moves <= RestoreRule.UNDATED_MOVE
+                        || History.isOfRestore(
+                                intake.ledger().history(export.job().name()), moves)
+                ? bundle.besideUndatedLedger()
+                : bundle.bundled();
     }
 
     /** A job without a release gives way to the bundle's, and its scratch goes. Its obligations stay, and need their key indexes. */

@@ -2,12 +2,14 @@ package shardproof.ledger;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Event;
 import shardproof.manifest.Manifest;
@@ -19,7 +21,7 @@ import shardproof.rules.custody.AuditReport;
 import shardproof.rules.custody.Obligation;
 
 /** A job's verdicts, voids, releases, acts and audits, oldest first. A job that is audited for years must not grow without bound. */
-final class History {
+public final class History {
 
     /** Older events of a shard give way. Releases, and all acts but erasures, do not count and always stay. */
     static final int MAX_EVENTS_PER_SHARD = 100;
@@ -76,6 +78,15 @@ final class History {
     /** Adds a release as its receipt tells of it. */
     void addRestored(int shard, Release release, Command.Stamp restore) {
         add(Events.ofRelease(shard, release, RESTORED + restore.by() + " at " + restore.at(), restore));
+    }
+
+    /** Whether this is the time of a restored release, or of its restore. Neither says how old the bundle was. */
+    public static boolean isOfRestore(List<Event> events, long atMillis) {
+        return events.stream()
+                .flatMap(event -> Stream.ofNullable(event.cause())
+                        .filter(cause -> cause.startsWith(RESTORED))
+                        .flatMap(cause -> Stream.of(event.at(), cause.substring(cause.lastIndexOf(' ') + 1))))
+                .anyMatch(at -> Instant.parse(at).toEpochMilli() == atMillis);
     }
 
     /** Adds an audit, of which only the last few stay. */

@@ -77,7 +77,8 @@ public record Rereading(
     public static List<String> addedSince(Release release, Job job) {
         Terms terms = release.terms();
         return Column.names(job.columns()).stream()
-                .filter(column -> terms != null && !Column.names(terms.columns()).contains(column))
+                .filter(column ->
+                        terms != null && !Column.names(terms.columns()).contains(column))
                 .toList();
     }
 

@@ -1,6 +1,5 @@
 package shardproof.task;
 
-import shardproof.job.SideSettings;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.nio.file.Files;
 import java.time.Instant;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.Job;
+import shardproof.job.SideSettings;
 import shardproof.manifest.Page;
 import shardproof.manifest.Span;
 import shardproof.store.Place;
@@ -126,11 +126,14 @@ public sealed interface CustodyTask<R extends Result> extends Task<R> {
      * @param unreleased spans without fingerprints, in which any file counts that is unchanged since {@code verifiedAt}
      */
     @JsonTypeName("renamed")
-    record Renamed(List<Span> spans, List<FingerprintsRef> roster, List<Span> unreleased, Instant verifiedAt, List<Files> now) implements CustodyTask<CustodyResult.Recognized> {}
+    record Renamed(
+            List<Span> spans, List<FingerprintsRef> roster, List<Span> unreleased, Instant verifiedAt, List<Files> now)
+            implements CustodyTask<CustodyResult.Recognized> {}
 
     /** Finds a file of these pages whose footer has any of the job's {@code columns}. */
     @JsonTypeName("find-columns")
-    record FindColumns(SideSettings side, List<Page> pages, List<String> columns) implements CustodyTask<Result.Named> {}
+    record FindColumns(SideSettings side, List<Page> pages, List<String> columns)
+            implements CustodyTask<Result.Named> {}
 
     /** Some released files' fingerprints in the evidence area, and the spans of their pages. */
     record FingerprintsRef(String sha256, List<Span> spans) {}

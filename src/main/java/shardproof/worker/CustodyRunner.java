@@ -18,7 +18,7 @@ final class CustodyRunner {
             case CustodyTask.Recognize task -> new SameFiles(context, manifests).recognize(task);
             case CustodyTask.FindTraits task -> new SourceInspection(context, manifests).traits(task);
             case CustodyTask.FindColumns task -> new SourceInspection(context, manifests).withColumns(task);
-case CustodyTask.FindTables task -> new SourceInspection(context, manifests).tables(task);
+            case CustodyTask.FindTables task -> new SourceInspection(context, manifests).tables(task);
             case CustodyTask.Remains task -> new SameFiles(context, manifests).remains(task);
             case CustodyTask.Renamed task -> new RenamedPages(context, manifests).run(task);
             case CustodyTask.Unlinked task -> new Unlinks(context, manifests).run(task);

@@ -1,30 +1,31 @@
 package shardproof.worker;
 
-import shardproof.store.local.LocalVersion;
-import shardproof.manifest.FileFingerprints;
-import shardproof.job.Layout;
-import com.google.common.collect.Collections2;
-import com.google.common.collect.Maps;
-import java.time.Instant;
-import java.util.function.BinaryOperator;
-import java.util.Collection;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.TreeMap;
-import java.util.Map;
 import static java.util.Comparator.comparing;
+
 import com.google.common.base.Strings;
+import com.google.common.collect.Collections2;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import shardproof.job.Layout;
 import shardproof.manifest.Changes;
 import shardproof.manifest.FileEntry;
+import shardproof.manifest.FileFingerprints;
 import shardproof.manifest.Span;
 import shardproof.store.StoredFile;
+import shardproof.store.local.LocalVersion;
 import shardproof.task.CustodyResult;
 import shardproof.task.CustodyTask;
 
@@ -35,7 +36,7 @@ record RenamedPages(TaskContext context, Manifests manifests) {
         int longest = task.spans().stream().mapToInt(Span::files).max().orElse(0);
         List<StoredFile> recent = new ArrayList<>();
         List<String> found = new ArrayList<>();
-Map<String, FileEntry> oldestByFolder = new TreeMap<>();
+        Map<String, FileEntry> oldestByFolder = new TreeMap<>();
         List<Changes.Part> now = task.now().stream().map(manifests::part).toList();
         manifests.readAhead(now, part -> part.span(), part -> part.source().read(), (_, entries) -> {
             recent.subList(0, Math.max(0, recent.size() - longest)).clear();
@@ -63,7 +64,10 @@ Map<String, FileEntry> oldestByFolder = new TreeMap<>();
             asThen.keySet().removeAll(strangers.keySet());
             suspects.addAll(asThen.values());
         }
-        suspects.addAll(asThen(task.unreleased(), Collections2.filter(oldest, entry -> changedAt(entry).isBefore(task.verifiedAt()))).values());
+        suspects.addAll(asThen(
+                        task.unreleased(),
+                        Collections2.filter(oldest, entry -> changedAt(entry).isBefore(task.verifiedAt())))
+                .values());
         List<String> found = new ArrayList<>();
         for (FileEntry entry : suspects) {
             if (found.size() < Changes.MAX_NAMES
@@ -98,11 +102,14 @@ Map<String, FileEntry> oldestByFolder = new TreeMap<>();
     }
 
     private static String folderOf(Span span) {
-        return span.first().substring(0, Strings.commonPrefix(span.first(), span.last()).lastIndexOf('/'));
+        return span.first()
+                .substring(0, Strings.commonPrefix(span.first(), span.last()).lastIndexOf('/'));
     }
 
     private static Instant changedAt(FileEntry entry) {
-        return LocalVersion.of(entry.file()).map(version -> Instant.EPOCH.plusNanos(version.changedNanos())).orElse(Instant.MAX);
+        return LocalVersion.of(entry.file())
+                .map(version -> Instant.EPOCH.plusNanos(version.changedNanos()))
+                .orElse(Instant.MAX);
     }
 
     private static boolean endsWith(List<StoredFile> listed, Span span) {
@@ -117,7 +124,8 @@ Map<String, FileEntry> oldestByFolder = new TreeMap<>();
         return files.getFirst().path().equals(folder + span.first().substring(then.length()))
                 && span.equals(Span.of(files.stream()
                         .filter(file -> file.path().startsWith(folder))
-                        .map(file -> moved(file, folder.length(), then)).toList()));
+                        .map(file -> moved(file, folder.length(), then))
+                        .toList()));
     }
 
     private static String nameOf(String path) {

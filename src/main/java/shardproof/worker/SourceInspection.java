@@ -1,11 +1,10 @@
 package shardproof.worker;
 
-import shardproof.task.Result;
 import com.google.common.collect.Lists;
-import java.util.Collections;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +29,7 @@ import shardproof.store.StoreAccessException;
 import shardproof.store.StoredFile;
 import shardproof.task.CustodyResult;
 import shardproof.task.CustodyTask;
+import shardproof.task.Result;
 import shardproof.workstore.ReadAhead;
 
 /** Finds which columns the files of a manifest lack, and of which tables they are exports. It reads no row. */
@@ -132,10 +132,11 @@ record SourceInspection(TaskContext context, Manifests manifests) {
         }
     }
 
-/** Those of the job's columns that a file's footer has. */
+    /** Those of the job's columns that a file's footer has. */
     private Set<String> columnsOf(StoredFile file, SideSettings side) throws FileFault {
         List<String> stored = Lists.transform(
-                ParquetReader.describe(new RangedContent(context.store, file)).columns(), FileDescription.FileColumn::name);
+                ParquetReader.describe(new RangedContent(context.store, file)).columns(),
+                FileDescription.FileColumn::name);
         return Column.names(context.job.columns()).stream()
                 .filter(column -> !Collections.disjoint(side.namesInFiles(column), stored))
                 .collect(Collectors.toSet());

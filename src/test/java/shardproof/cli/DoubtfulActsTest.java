@@ -57,8 +57,8 @@ class DoubtfulActsTest {
     }
 
     @Test
-    void anErasureOfAJobWithOtherFoldersIsNamed() {
-        assertThat(run("audit", "invoices", "--shards=0").expect(0).out()).contains("other folders");
+    void anErasureOfAJobWithOtherFoldersFailsTheAuditToo() {
+        assertThat(run("audit", "invoices", "--shards=0").expect(3).out()).contains("other folders");
         accept("invoices");
         assertThat(run("audit", "invoices", "--shards=0").expect(0).out()).doesNotContain("0.7.0");
     }
@@ -78,8 +78,8 @@ class DoubtfulActsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"millis, 0", "uncounted, 3"})
-    void aBundleNamesThemToo(String job, int exit) {
+    @CsvSource({"millis", "uncounted"})
+    void aBundleNamesThemToo(String job) {
         assertThat(Result.run(
                                 "audit",
                                 root.resolve(job + ".yaml"),
@@ -87,7 +87,7 @@ class DoubtfulActsTest {
                                 root.resolve(job + ".zip"),
                                 "--passphrase-file",
                                 root.resolve("passphrase"))
-                        .expect(exit)
+                        .expect(3)
                         .out())
                 .contains("0.7.0 may have freed");
     }

@@ -71,13 +71,13 @@ class KeptStatesTest {
         Result.run("verify", root.resolve("job.yaml"), "--state", root.resolve("state"))
                 .expect(3);
 
-        assertThat(audit(state()).expect(0).json().required("erasures")).isEmpty();
+        assertThat(findsAllRows(state()).required("erasures")).isEmpty();
     }
 
     @Test
     void withdrawingTheOpenErasureLeavesTheOtherActsStanding() throws IOException {
         assumeTrue(format >= 8);
-        String id = audit(state()).expect(0).json().requiredAt("/erasures/0/id").asString();
+        String id = findsAllRows(state()).requiredAt("/erasures/0/id").asString();
 
         Result.run("withdraw", "--id", id, "--reason", "a mistake", "--state", root.resolve("state"))
                 .expect(0);
@@ -85,7 +85,7 @@ class KeptStatesTest {
         assertThat(audit(state()).expect(1).json().required("shards").findValuesAsString("verdict"))
                 .containsExactly("VERIFIED", "MISMATCH", "VERIFIED");
         Files.move(root.resolve("taken/workspace=4"), root.resolve("archive/workspace=4"));
-        audit(state()).expect(0);
+        findsAllRows(state());
     }
 
     @Test
@@ -109,6 +109,25 @@ class KeptStatesTest {
 
         assertHistoryHasEveryErasure();
         auditsWith(state());
+    }
+
+    @Test
+    void acceptingTheOneShardInDoubtIsEnoughEvenAfterItsOwnBundleIsRestored() {
+        assumeTrue(format == 9);
+        restore("bundle.zip");
+        Result.run("verify", root.resolve("job.yaml"), "--state", root.resolve("state"));
+
+        Result.run(
+                        "erase",
+                        root.resolve("job.yaml"),
+                        "--gone",
+                        "--shards=1",
+                        "--reason=checked",
+                        "--state",
+                        root.resolve("state"))
+                .expect(0);
+
+        audit(state()).expect(0);
     }
 
     private void restore(String... bundles) {
@@ -137,7 +156,7 @@ class KeptStatesTest {
     }
 
     private void auditsWith(Object... where) throws IOException {
-        JsonNode whole = audit(where).expect(0).json();
+        JsonNode whole = findsAllRows(where);
         assertThat(whole.required("shards")).hasSize(3);
         assertThat(whole.required("erasures")).hasSize(format == 6 ? 0 : 1);
 
@@ -150,6 +169,16 @@ class KeptStatesTest {
         assertThat(damaged.requiredAt("/shards/0/damaged").findValuesAsString("value"))
                 .isEqualTo(format == 6 ? List.of() : List.of("6"));
         assertThat(damaged.requiredAt("/shards/1/verdict").asString()).isEqualTo(format >= 8 ? "MISMATCH" : "VERIFIED");
+    }
+
+    /** The records of format 9 look like those of two mistakes of 0.7.0, so their audit refuses until the shards are accepted. */
+    private JsonNode findsAllRows(Object... where) {
+        JsonNode audit = audit(where).expect(format == 9 ? 3 : 0).json();
+        assertThat(audit.required("shards"))
+                .filteredOn(shard -> !shard.required("verdict").asString().equals("VERIFIED"))
+                .allSatisfy(shard ->
+                        assertThat(shard.required("reason").asString()).startsWith("version 0.7.0 may have freed"));
+        return audit;
     }
 
     private Result audit(Object... where) {

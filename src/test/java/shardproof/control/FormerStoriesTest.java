@@ -2,6 +2,7 @@ package shardproof.control;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -9,6 +10,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,11 +20,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.JobStatus;
+import shardproof.api.Reply;
+import shardproof.api.Request;
 import shardproof.api.ShardStatus;
+import shardproof.common.BadInputException;
 import shardproof.common.Code;
-import shardproof.common.KnownBug;
 import shardproof.common.Refusal;
 import shardproof.control.export.JobExport;
+import shardproof.job.Job;
+import shardproof.job.SideSettings;
 import shardproof.reconcile.Verdict;
 
 /** Goes on from the states that 0.7.0 has left in the {@link FormerStories}. */
@@ -120,14 +126,51 @@ class FormerStoriesTest {
     }
 
     @Test
-    @KnownBug("a bundle of 0.7.0 does not show that a restore had mixed up two verdicts of its ledger")
     void evenIfOnlyTheBundleIsLeft() throws IOException {
-        open(null);
-        site.put("archive", 1, 2, 3, 5);
-        List.of(1, 3, 6).forEach(site::putLate);
-        site.restore(exportOf("mixed-verdicts"));
+        restoreMixedVerdicts();
 
-        assertThat(audit().verdict()).isNotEqualTo(Verdict.VERIFIED);
+        assertThat(audit().code()).isEqualTo(Code.UNACCOUNTED);
+        assertThat(audit().reason()).contains("mixed up two verdicts");
+
+        site.putLate(5);
+        site.accept();
+        passes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void manifestsVouchForTheVerdictsOfASoundBundle(boolean compacted) throws IOException {
+        open("grown");
+        site.restore(exportOf("grown"));
+        if (compacted) {
+            site.compact(List.of(1, 2, 3, 5), List.of(1, 2, 5));
+        }
+
+        passes();
+        assertThat(releaseWithoutBodies()).isNull();
+    }
+
+    @Test
+    void noOtherJobLetsACopyOfRowsGoThatSuchABundleOwes() throws IOException {
+        restoreMixedVerdicts();
+
+        Refusal refusal = releaseWithoutBodies();
+
+        assertThat(refusal).isNotNull();
+        assertThat(refusal.code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+        assertThat(refusal.reason()).contains("mixed up two verdicts");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"mixed-withdrawal", "shelved-twin"})
+    void norOfRowsThatALedgerDoubtsUntilTheShardIsAccepted(String story) throws IOException {
+        open(story);
+        Job own = site.job();
+
+        assertThat(releaseWithoutBodies()).isNotNull().returns(Code.RELEASED_ROWS_AT_RISK, Refusal::code);
+
+        site.service.call(new Request.Erase(own, "as it is", null, true, List.of(0), false, Map.of()));
+        assertThat(releaseWithoutBodies()).isNull();
     }
 
     @ParameterizedTest
@@ -180,9 +223,6 @@ class FormerStoriesTest {
     @ParameterizedTest
     @CsvSource({
         "released, moved, cold",
-        "rebuilt-after-move, released, cold",
-        "rebuilt-before-move, moved, cold",
-        "check-rebuilt, only-checked, cold",
         "other-release, moved, cold",
         "moved, released, cold",
         "moved-back, moved, archive",
@@ -196,10 +236,36 @@ class FormerStoriesTest {
         assertThat(JobExport.parse(site.export()).job().archivePath()).endsWith("/" + folder + "/");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "rebuilt-after-move-back, moved, archive",
+        "rebuilt-before-move, moved, archive",
+        "rebuilt-after-move, released, cold",
+        "rebuilt-after-move, moved-back, cold",
+        "check-rebuilt, only-checked, cold"
+    })
+    void itIsRefusedIfNothingTellsWhichArchiveIsTheLater(String ledger, String bundle, String folder) throws Exception {
+        open(ledger);
+
+        assertThatThrownBy(() -> site.restore(exportOf(bundle)))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContainingAll("/cold/", "/archive/");
+
+        assertThat(JobExport.parse(site.export()).job().archivePath()).endsWith("/" + folder + "/");
+    }
+
     @Test
-    @KnownBug("a ledger that 0.7.0 has restored does not say how old its bundle was")
-    void evenIfTheArchiveHadMovedTwiceBeforeAnEarlierRestore() throws Exception {
-        aRestoreLeavesTheJobAtItsLaterArchive("rebuilt-after-move-back", "moved", "archive");
+    void aVerifyThenSaysWhereTheArchiveIs() throws Exception {
+        open("rebuilt-before-move");
+        site.put("cold", 1, 2, 3, 5);
+        site.moveTo("cold");
+        site.verify();
+
+        site.restore(exportOf("moved"));
+        site.restore(exportOf("released"));
+
+        assertThat(JobExport.parse(site.export()).job().archivePath()).endsWith("/cold/");
+        passes();
     }
 
     @Test
@@ -219,6 +285,35 @@ class FormerStoriesTest {
         site = new MemorySite(state, story == null ? null : stories.getPath(story));
     }
 
+    private void restoreMixedVerdicts() throws IOException {
+        open(null);
+        site.put("archive", 1, 2, 3, 5);
+        List.of(1, 3, 6).forEach(site::putLate);
+        site.restore(exportOf("mixed-verdicts"));
+    }
+
+    /** Another job is to release a copy of a tenant's rows, and does not compare all of their columns. */
+    private @Nullable Refusal releaseWithoutBodies() {
+        site.store.objects.put(
+                "s3://example/other/source/rewritten.parquet",
+                Row.file(Row.all(5).reversed()).bytes());
+        site.put("other/archive", 5);
+        site.becomeOtherJob();
+        Job other = site.job();
+        var slim = new SideSettings(null, Map.of(), List.of("body"), List.of());
+        Job job = other.withColumns(other.columns().subList(0, 3), other.optional())
+                .withSources(List.of(new Job.Source(other.sources().getFirst().path(), null, null, slim)))
+                .withArchive(other.archivePath(), false, null, slim);
+        long run = site.service
+                .call(new Request.Verify(job, null, List.of(0), false, false))
+                .run();
+        Site.await(() -> site.service
+                        .call(new Request.Status(job.name(), null, List.of(), false))
+                        .finishedRun()
+                >= run);
+        return refusalOf(site.service.call(new Request.Check(job, List.of(new Request.Claim(0, null, null)), true)));
+    }
+
     private byte[] exportOf(String story) throws IOException {
         return Files.readAllBytes(stories.getPath(story, "export.json"));
     }
@@ -234,7 +329,11 @@ class FormerStoriesTest {
     }
 
     private @Nullable Refusal release(@Nullable String waiver) {
-        var outcome = site.gate(true, waiver).outcomes().getFirst();
+        return refusalOf(site.gate(true, waiver));
+    }
+
+    private static @Nullable Refusal refusalOf(Reply.Checked checked) {
+        var outcome = checked.outcomes().getFirst();
         return outcome.refusal() == null ? null : new Refusal(outcome.code(), outcome.refusal());
     }
 }

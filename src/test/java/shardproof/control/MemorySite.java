@@ -78,6 +78,16 @@ final class MemorySite implements AutoCloseable {
         }
     }
 
+    /** Gives the archive one file, with the first rows of some tenants and the late rows of others. */
+    void compact(List<Integer> first, List<Integer> late) {
+        delete(archive + "/");
+        List<Row> rows = Stream.concat(
+                        first.stream().map(Row::all), late.stream().map(tenant -> Row.range(tenant, 7, 7)))
+                .flatMap(List::stream)
+                .toList();
+        store.objects.put(INPUT + archive + "/all.parquet", Row.file(rows).bytes());
+    }
+
     void delete(String prefix) {
         store.objects.keySet().removeIf(path -> path.startsWith(INPUT + prefix));
     }

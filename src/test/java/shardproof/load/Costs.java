@@ -229,7 +229,8 @@ record Costs(Answers answers, double compression) {
                     CustodyTask.Recognize _,
                     ProbeTask.FindTwins _,
                     ProbeTask.FindCold _,
-                    CustodyTask.FindTraits _, CustodyTask.FindColumns _,
+                    CustodyTask.FindTraits _,
+                    CustodyTask.FindColumns _,
                     CustodyTask.Renamed _,
                     CustodyTask.Unlinked _ -> Cost.UNKNOWN;
             case CompareTask.Collect task -> onObjects(2L * task.leads().size(), 0);

@@ -7,10 +7,8 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
@@ -21,6 +19,7 @@ import shardproof.control.listing.LiveArchive;
 import shardproof.control.proof.ArchiveProofs;
 import shardproof.control.proof.ExpiryDates;
 import shardproof.control.proof.ScannedArchive;
+import shardproof.control.proof.UndoubtedHeirs;
 import shardproof.control.release.ArchiveExpiry;
 import shardproof.control.release.FormerActs;
 import shardproof.control.release.ServedSources;
@@ -76,7 +75,7 @@ final class Examination {
                     .thenAccept(counted -> examined.tenants = counted)
                     .thenCompose(
                             done -> sides.failures().watch(FormerActs.doubtful(sides.session(), examined.custody())))
-                    .thenAccept(acts -> examined.doubtful = acts)
+                    .thenCompose(examined::keepUnanswered)
                     .thenApply(done -> examined);
         });
     }
@@ -115,22 +114,15 @@ final class Examination {
     @Nullable
     Refusal doubt(int shard) {
         return doubtful.stream()
-                .filter(act -> act.failsAudit() && act.concerns(shard))
+                .filter(act -> act.concerns(shard))
                 .map(DoubtfulAct::refusal)
                 .findFirst()
                 .orElse(null);
     }
 
-    /** Of daily erasures that are all in the same doubt, it names the first. */
     Stream<String> warnings() {
-        Set<List<?>> named = new HashSet<>();
-        return Stream.concat(
-                Stream.ofNullable(untold)
-                        .map(cause -> "The audit could not find out whether the archive will expire: " + cause),
-                doubtful.stream()
-                        .filter(act -> !act.failsAudit()
-                                && named.add(List.of(act.doubt().sign(), act.obligations())))
-                        .map(act -> "Note that " + act.refusal().reason() + "."));
+        return Stream.ofNullable(untold)
+                .map(cause -> "The audit could not find out whether the archive will expire: " + cause);
     }
 
     /** What the ledger learns if this is the job's own archive. An audit moves no home. */
@@ -138,6 +130,17 @@ final class Examination {
         return Proofs.all(
                         found.values().stream().map(ArchiveProofs.Found::proofs).toList())
                 .withoutHomes();
+    }
+
+    private CompletableFuture<Void> keepUnanswered(List<DoubtfulAct> all) {
+        List<DoubtfulAct> acts = all.stream()
+                .map(act -> act.of(owed -> found.containsKey(owed.shard())))
+                .toList();
+        return new UndoubtedHeirs(sides.session(), custody())
+                .unproved(acts.stream().filter(DoubtfulAct::isOfVerdicts).toList(), sides, proofs.archive())
+                .thenAccept(unproved -> doubtful = acts.stream()
+                        .map(act -> act.of(owed -> !act.isOfVerdicts() || unproved.contains(owed.id())))
+                        .toList());
     }
 
     private CompletableFuture<?> askExpiry(ArchiveExpiry store, boolean mayRepeat) {

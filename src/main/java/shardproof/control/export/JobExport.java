@@ -1,5 +1,6 @@
 package shardproof.control.export;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Iterables;
@@ -114,10 +115,16 @@ public record JobExport(
         return context.job();
     }
 
+    /** Whether 0.7.0 or an earlier version has made it. */
+    @JsonIgnore
+    public boolean isFormer() {
+        return version < FIRST_MENDED;
+    }
+
     /** What the job owes. An earlier format owes exactly what the ledger that wrote it would, once it is converted. */
     public Custody owed() {
         return custody != null
-                ? version < FIRST_MENDED ? custody.mended() : custody.content()
+                ? isFormer() ? custody.mended() : custody.content()
                 : OldExports.custody(context, releases, certified, unaccounted.keySet());
     }
 
@@ -139,7 +146,7 @@ public record JobExport(
 
     /** The retired and conflicting releases whose documents lie beside the others'. */
     public List<Release> shelvedReleases() {
-        return version < FIRST_MENDED
+        return isFormer()
                 ? List.of()
                 : owed().shelvedReleases().stream()
                         .filter(release -> release.origin() != null && release.isSigned())

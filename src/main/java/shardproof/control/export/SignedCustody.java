@@ -70,7 +70,7 @@ public record SignedCustody(
         try {
             Instant at = Instant.parse(
                     CustodyRecord.parse(Envelope.claimed(envelope)).at());
-            return new FormerCustody(FormerCustody.Restored.NOT_SHOWN, Set.of(), at.toEpochMilli()).mend(content());
+            return new FormerCustody(FormerCustody.Restored.UNKNOWN, Set.of(), at.toEpochMilli()).mend(content());
         } catch (BadEvidenceException e) {
             throw new IllegalStateException("the obligations have not been verified", e);
         }

@@ -54,8 +54,15 @@ public final class HomeProofs {
     private final Map<String, JobState> jobs = new HashMap<>();
     private final List<Custody> custodies;
 
-    /** Files that {@code without} names prove nothing. */
-    public HomeProofs(Session session, ProofTask.Without without) {
+    private final Map<String, List<Provable>> shortened;
+
+    /**
+     * Files that {@code without} names prove nothing.
+     *
+     * @param shortened see {@link UndoubtedHeirs#lineages}
+     */
+    public HomeProofs(Session session, ProofTask.Without without, Map<String, List<Provable>> shortened) {
+        this.shortened = shortened;
         this.session = session;
         this.without = without;
         session.ledger.states().forEach(state -> jobs.put(state.job().name(), state));
@@ -170,7 +177,7 @@ public final class HomeProofs {
                     }
                     Set<String> doubted = new TreeSet<>();
                     group.stream()
-                            .filter(this::mayHaveRotted)
+                            .filter(obligation -> mayHaveRotted(obligation) || shortened.containsKey(obligation.id()))
                             .flatMap(obligation -> lineage(obligation).stream())
                             .forEach(record -> doubted.add(record.id()));
                     boolean byVersions = isTheirHome
@@ -256,7 +263,8 @@ public final class HomeProofs {
     }
 
     private List<Provable> lineage(Obligation obligation) {
-        return custodyOf(obligation).lineage(obligation);
+        return Objects.requireNonNullElseGet(
+                shortened.get(obligation.id()), () -> custodyOf(obligation).lineage(obligation));
     }
 
     private Custody custodyOf(Obligation obligation) {

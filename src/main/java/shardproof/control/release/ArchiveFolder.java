@@ -1,14 +1,10 @@
 package shardproof.control.release;
 
-import shardproof.task.CustodyResult;
-import shardproof.rules.custody.Custody;
-import shardproof.manifest.Span;
-import shardproof.control.scans.ReleasedFingerprints;
-import java.util.Comparator;
-import java.time.Instant;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +15,7 @@ import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.ListingSnapshot;
+import shardproof.control.scans.ReleasedFingerprints;
 import shardproof.control.scans.ReleasedShard;
 import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
@@ -26,10 +23,13 @@ import shardproof.job.Layout;
 import shardproof.job.Locations;
 import shardproof.manifest.Page;
 import shardproof.manifest.PageList;
+import shardproof.manifest.Span;
 import shardproof.rules.ClearedFileRule;
 import shardproof.rules.Decision;
+import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Obligation;
 import shardproof.store.Stores;
+import shardproof.task.CustodyResult;
 import shardproof.task.CustodyTask;
 import shardproof.task.ListingTask;
 import shardproof.task.ProbeTask;
@@ -176,7 +176,10 @@ public final class ArchiveFolder {
                 .map(Page::span)
                 .toList();
         Instant now = session.environment.clock().instant();
-        Instant verifiedAt = rules.stream().map(rule -> rule.madeBefore(now)).max(Comparator.naturalOrder()).orElse(now);
+        Instant verifiedAt = rules.stream()
+                .map(rule -> rule.madeBefore(now))
+                .max(Comparator.naturalOrder())
+                .orElse(now);
         List<Span> spans = search.pages().stream().map(Page::span).distinct().toList();
         return ReleasedFingerprints.run(
                 session,

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import shardproof.common.Refusal;
 import shardproof.control.runtime.Futures;
 import shardproof.control.tasks.Session;
 import shardproof.job.Job;
@@ -215,7 +216,10 @@ final class LastCopyStep {
                     IdentityHashMap<Alike, List<Obligation>> unproved = new IdentityHashMap<>();
                     questions.forEach(question -> question.open()
                             .forEach(alike -> putAtRisk(
-                                    question, alike, unproved.computeIfAbsent(alike, _ -> unproved(alike, proved)))));
+                                    owing,
+                                    question,
+                                    alike,
+                                    unproved.computeIfAbsent(alike, _ -> unproved(alike, proved)))));
                 });
     }
 
@@ -223,7 +227,7 @@ final class LastCopyStep {
         return alike.all().stream().filter(owed -> !proved.contains(owed.id())).toList();
     }
 
-    private void putAtRisk(Question question, Alike alike, List<Obligation> unproved) {
+    private void putAtRisk(Owing owing, Question question, Alike alike, List<Obligation> unproved) {
         Obligation named =
                 unproved.stream().filter(question.concerns()).findFirst().orElse(null);
         if (named == null) {
@@ -232,7 +236,11 @@ final class LastCopyStep {
         if (candidates.request.waive() != null) {
             waived.put(question.shard(), new Risk(unproved, question.rule().lostColumns(alike.first())));
         } else {
-            candidates.object(question.shard(), question.rule().refusal(alike.each(named), fleeting.get(named.id())));
+            Refusal plain = question.rule().refusal(alike.each(named), fleeting.get(named.id()));
+            String doubt = owing.doubtOf(named)
+                    .map(act -> ". Audit that job first: " + act.finding())
+                    .orElse("");
+            candidates.object(question.shard(), plain.withReason(plain.reason() + doubt));
         }
     }
 }

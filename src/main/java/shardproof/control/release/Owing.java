@@ -6,14 +6,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import shardproof.control.proof.HomeProofs;
+import shardproof.control.proof.UndoubtedHeirs;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.runtime.TaskFailures;
@@ -24,6 +27,7 @@ import shardproof.ledger.Ledger;
 import shardproof.manifest.Node;
 import shardproof.manifest.Page;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.DoubtfulAct;
 import shardproof.rules.custody.GoneRule;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Lifetime;
@@ -38,6 +42,7 @@ import shardproof.workstore.EvidenceStore;
 public final class Owing {
     private final List<Custody> custodies;
     private final Map<String, Job> jobs = new HashMap<>();
+    private final IdentityHashMap<Custody, List<DoubtfulAct>> doubts = new IdentityHashMap<>();
 
     public Owing(Ledger ledger) {
         custodies = ledger.custodies();
@@ -99,8 +104,8 @@ public final class Owing {
                 .toList();
         return TaskFailures.ifLost(
                 coveredPages(session, homes)
-                        .thenCompose(covered ->
-                                new HomeProofs(session, new ProofTask.Without(folders, covered, twins)).proved(owed)),
+                        .thenCompose(covered -> proofs(session, new ProofTask.Without(folders, covered, twins), owed))
+                        .thenCompose(proofs -> proofs.proved(owed)),
                 () -> completedFuture(HomeProofs.AtHomes.NONE));
     }
 
@@ -108,8 +113,8 @@ public final class Owing {
     CompletableFuture<Map<String, Home>> provedAt(Session session, Home archive, Collection<Obligation> owed) {
         return TaskFailures.ifLost(
                 coveredPages(session, List.of(archive.folder()))
-                        .thenCompose(covered -> new HomeProofs(session, new ProofTask.Without(List.of(), covered))
-                                .provedAt(archive, owed)),
+                        .thenCompose(covered -> proofs(session, new ProofTask.Without(List.of(), covered), owed))
+                        .thenCompose(proofs -> proofs.provedAt(archive, owed)),
                 () -> completedFuture(Map.of()));
     }
 
@@ -142,8 +147,41 @@ public final class Owing {
     /** The open obligations, of any job, from which {@code erase --gone} has accepted a loss. */
     Set<Obligation> withLosses() {
         return custodies.stream()
-                .flatMap(custody -> GoneRule.withLosses(custody, LossStep.unproved(custody, custodies), custody.open()))
+                .flatMap(custody -> GoneRule.withLosses(
+                        custody,
+                        Statements.erasures(custody).stream()
+                                .flatMap(act -> act.unproved().stream())
+                                .collect(Collectors.toSet()),
+                        custody.open()))
                 .collect(Collectors.toSet());
+    }
+
+    /** Why 0.7.0 may have left the obligation with heirs that lack some of its rows. */
+    Optional<DoubtfulAct> doubtOf(Obligation owed) {
+        return custodies.stream()
+                .filter(custody -> custody.find(owed.id()) != null)
+                .flatMap(custody -> doubtsOf(custody).stream())
+                .filter(act -> act.obligations().contains(owed))
+                .findFirst();
+    }
+
+    private List<DoubtfulAct> doubtsOf(Custody custody) {
+        return doubts.computeIfAbsent(custody, own -> DoubtfulAct.among(Statements.erasures(own), own, custodies));
+    }
+
+    /** No heir that is in doubt counts in them. */
+    private CompletableFuture<HomeProofs> proofs(
+            Session session, ProofTask.Without without, Collection<Obligation> owed) {
+        Set<String> ids = owed.stream().map(Obligation::id).collect(Collectors.toSet());
+        Map<String, List<Provable>> shortened = new HashMap<>();
+        return Futures.each(
+                        custodies,
+                        custody -> new UndoubtedHeirs(session, custody)
+                                .lineages(doubtsOf(custody).stream()
+                                        .map(act -> act.of(each -> ids.contains(each.id())))
+                                        .toList())
+                                .thenAccept(shortened::putAll))
+                .thenApply(done -> new HomeProofs(session, without, shortened));
     }
 
     /** The pages that may list a covered file in one of the folders. */

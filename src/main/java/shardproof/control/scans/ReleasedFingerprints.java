@@ -1,12 +1,9 @@
 package shardproof.control.scans;
 
-import shardproof.ledger.JobState;
-import java.util.function.Function;
-import java.util.ArrayList;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import com.google.common.hash.HashCode;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
@@ -21,6 +19,7 @@ import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.tasks.Session;
 import shardproof.ledger.FingerprintPart;
+import shardproof.ledger.JobState;
 import shardproof.ledger.TaskCommand;
 import shardproof.manifest.FileEntry;
 import shardproof.manifest.FileFingerprints;
@@ -152,8 +151,8 @@ public record ReleasedFingerprints(Session session, int shard, Decision.Source s
 
     private @Nullable FingerprintPart kept(List<Page> pages) {
         JobState own = session.state();
-// A copy that audits another folder has none of its own.
-JobState kept = own.temporary() ? own.keptAmong(session.ledger.states()) : own;
+        // A copy that audits another folder has none of its own.
+        JobState kept = own.temporary() ? own.keptAmong(session.ledger.states()) : own;
         return session.ledger.fingerprintPart(kept.job().name(), id(pages));
     }
 

@@ -1,6 +1,5 @@
 package shardproof.control.verify;
 
-import shardproof.task.CustodyTask;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Collections;
@@ -30,6 +29,7 @@ import shardproof.rules.Decision;
 import shardproof.rules.Release;
 import shardproof.rules.Rereading;
 import shardproof.rules.ShardState;
+import shardproof.task.CustodyTask;
 import shardproof.task.ManifestResult;
 import shardproof.task.ManifestTask;
 import shardproof.task.Result;
@@ -76,7 +76,9 @@ record ReleasedFiles(ScanStage sides, int shard, Decision.Source released) {
             Release release = Objects.requireNonNull(state.release());
             CompletableFuture<Optional<Refusal>> fault = known != null || allRead
                     ? completedFuture(Optional.ofNullable(known))
-                    : faultOfRest(scans, release).thenCompose(found -> found.isPresent() ? completedFuture(found) : laterColumn(scans, release));
+                    : faultOfRest(scans, release)
+                            .thenCompose(
+                                    found -> found.isPresent() ? completedFuture(found) : laterColumn(scans, release));
             CompletableFuture<Optional<Digest>> digest = allRead
                     ? digest(archive)
                             .thenCompose(rows -> remember(release, rows).thenApply(done -> Optional.of(rows)))
@@ -138,7 +140,8 @@ record ReleasedFiles(ScanStage sides, int shard, Decision.Source released) {
         if (added.isEmpty() || scans.all().isEmpty() || released.export().readsDatabase()) {
             return completedFuture(Optional.empty());
         }
-        var search = new CustodyTask.FindColumns(session.job.sources().get(shard).settings(), scans.pages(), added);
+        var search =
+                new CustodyTask.FindColumns(session.job.sources().get(shard).settings(), scans.pages(), added);
         return sides.failures()
                 .watch(session.run(search))
                 .thenApply(found -> found.names().stream()

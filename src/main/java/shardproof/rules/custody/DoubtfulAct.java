@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,9 +58,14 @@ public record DoubtfulAct(Doubt doubt, List<Obligation> obligations) {
         return !erasure.jobs().isEmpty() && erasure.columns().isEmpty() ? erasure.obligations() : List.of();
     }
 
-    /** Otherwise the audit only warns, since nearly all records of that look are sound. */
-    public boolean failsAudit() {
-        return doubt.sign().failsAudit;
+    /** Whether it doubts only that later verdicts held the owed rows. Finding those rows without them answers it. */
+    public boolean isOfVerdicts() {
+        return doubt.sign() == Sign.REUSED || doubt.sign() == Sign.POSSIBLY_REUSED;
+    }
+
+    /** The same doubt of only some of its obligations. */
+    public DoubtfulAct of(Predicate<Obligation> chosen) {
+        return new DoubtfulAct(doubt, obligations.stream().filter(chosen).toList());
     }
 
     public boolean concerns(int shard) {

@@ -24,9 +24,11 @@ import shardproof.rules.custody.Doubt.Sign;
  * @param homesAtMillis when any home can last have changed
  */
 public record FormerCustody(Restored restored, Set<String> witnessed, long homesAtMillis) {
-    /** A bundle has no history, so it shows no restore. */
+    /** What the job's history says of a restore. */
     public enum Restored {
         NOT_SHOWN,
+        /** A bundle has no history. */
+        UNKNOWN,
         POSSIBLY,
         SURELY
     }
@@ -125,7 +127,10 @@ public record FormerCustody(Restored restored, Set<String> witnessed, long homes
                     case Act erasure -> names(erasure, custody, owed.shard());
                 })
                 .map(id -> new Doubt(
-                        unexplained || restored != Restored.NOT_SHOWN || witnessed.contains(id)
+                        unexplained
+                                        || restored == Restored.POSSIBLY
+                                        || restored == Restored.SURELY
+                                        || witnessed.contains(id)
                                 ? Sign.UNDONE
                                 : Sign.POSSIBLY_UNDONE,
                         id));
@@ -136,11 +141,16 @@ public record FormerCustody(Restored restored, Set<String> witnessed, long homes
                 && new UnmarkedRecords(custody, owed.shard()).hasRivals(owed);
     }
 
-    /** A rolled-back ledger gave a restored heir's id to a new verdict. Digests vouch only for equal rows and for top-ups. */
     private static boolean hasUncheckedLink(Custody custody, Obligation owed) {
         return custody.lineage(owed).stream()
-                .anyMatch(parent -> custody.heirsOf(parent).stream()
-                        .anyMatch(heir -> heir.remainder() == null && !addsUp(custody, parent, heir)));
+                .anyMatch(parent -> !uncheckedHeirs(custody, parent).isEmpty());
+    }
+
+    /** A rolled-back ledger gave a restored heir's id to a new verdict. Digests vouch only for equal rows and for top-ups. */
+    public static List<Heir> uncheckedHeirs(Custody custody, Provable parent) {
+        return custody.heirsOf(parent).stream()
+                .filter(heir -> heir.remainder() == null && !addsUp(custody, parent, heir))
+                .toList();
     }
 
     private static boolean addsUp(Custody custody, Provable parent, Heir verdict) {

@@ -207,7 +207,15 @@ public record Obligation(
     }
 
     public Obligation amendedBy(@Nullable Amendments more) {
-        Amendments all = Amendments.of(this).and(more);
+        return with(Amendments.of(this).and(more));
+    }
+
+    Obligation withoutDoubts() {
+        Amendments all = Amendments.of(this);
+        return with(new Amendments(all.fills(), all.extensions()));
+    }
+
+    private Obligation with(Amendments all) {
         return all.equals(Amendments.of(this))
                 ? this
                 : new Obligation(
