@@ -239,7 +239,12 @@ public final class ClusterClient implements Api {
             Problem problem = response.parse(Problem.class);
             String error = problem.error();
             if (response.status() < HttpURLConnection.HTTP_INTERNAL_ERROR) {
-                throw new BadInputException(problem.code(), error);
+                var refused = new BadInputException(problem.code(), error);
+                if (response.status() == HttpURLConnection.HTTP_FORBIDDEN) {
+                    // A follower passes this status on.
+                    refused.initCause(new SecurityException(error));
+                }
+                throw refused;
             }
             throw new UnavailableException(error);
         }

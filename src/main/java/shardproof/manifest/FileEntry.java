@@ -16,8 +16,8 @@ import shardproof.store.StoredFile;
 public record FileEntry(StoredFile file, @Nullable String sha256, long rows, int shard, long outside) {
     public static final int ANY_SHARD = -1;
 
-    private static final String FORMAT = "shardproof-manifest-page 1";
-    private static final String FORMAT_WITH_RANGE = "shardproof-manifest-page 2";
+    static final String FORMAT = "shardproof-manifest-page 1";
+    static final String FORMAT_WITH_RANGE = "shardproof-manifest-page 2";
     private static final String PASSED_OVER = "passed-over";
     private static final String IRREGULAR = "irregular";
     private static final String ANY = "*";

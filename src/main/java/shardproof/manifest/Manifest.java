@@ -1,5 +1,6 @@
 package shardproof.manifest;
 
+import java.util.stream.Stream;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.List;
@@ -39,6 +40,12 @@ public final class Manifest {
     public Manifest(String root, Nodes nodes) throws IOException {
         this.nodes = nodes;
         this.root = Node.parse(nodes.readChecked(root.startsWith(PREFIX) ? root.substring(PREFIX.length()) : root));
+    }
+
+    /** Whether an object of the evidence is a node or a page of a manifest, which names files and no values of rows. */
+    public static boolean isPart(byte[] object) {
+        return Stream.of(Node.FORMAT, FileEntry.FORMAT, FileEntry.FORMAT_WITH_RANGE)
+                .anyMatch(format -> Lines.hasFormat(format, object));
     }
 
     /** The SHA-256 of the archive's node. */

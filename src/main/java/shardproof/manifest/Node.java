@@ -17,7 +17,7 @@ public record Node(Map<String, String> facts, List<Page> pages) {
     /** The fact whose value is the SHA-256 of the shard map, or else the name of the shard rule. */
     public static final String MAP = "map";
 
-    private static final String FORMAT = "shardproof-manifest-node 1";
+    static final String FORMAT = "shardproof-manifest-node 1";
     private static final String PAGE = "page";
 
     public Node {

@@ -1,5 +1,9 @@
 package shardproof.cluster;
 
+import shardproof.manifest.FileEntry;
+import shardproof.manifest.Node;
+import shardproof.api.Reply;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -48,7 +52,13 @@ class AccessTest {
     @BeforeEach
     void start() throws IOException {
         controls = new FakeControls(folder.resolve("credentials"));
-        controls.answer = request -> Samples.of(request.replyType());
+        controls.answer = AccessTest::sampleReply;
+    }
+
+    private static Object sampleReply(Request<?> request) {
+        return request instanceof Request.ManifestNode
+                ? new Reply.Content(new Node(Map.of(), List.of()).bytes())
+                : Samples.of(request.replyType());
     }
 
     @AfterEach
@@ -64,7 +74,7 @@ class AccessTest {
         for (Request<?> request : Samples.requests()) {
             controls.calls.clear();
             if (rights.contains(request.role())) {
-                assertThat(Json.bytes(client.call(request))).isEqualTo(Json.bytes(Samples.of(request.replyType())));
+                assertThat(Json.bytes(client.call(request))).isEqualTo(Json.bytes(sampleReply(request)));
                 assertThat(controls.calls).singleElement().satisfies(call -> {
                     assertThat(call.caller())
                             .isEqualTo(controls.credential(role).token().name());
@@ -82,6 +92,21 @@ class AccessTest {
         }
         assertThat(controls.send(0, Routes.METRICS, controls.token(role), null).statusCode())
                 .isEqualTo(rights.contains(Role.READER) ? 200 : 403);
+    }
+
+    @Test
+    void aReaderGetsNoOtherObjectOfTheEvidenceThanThePartsOfManifests() throws Exception {
+        var request = new Request.ManifestNode("0".repeat(64));
+        for (int node : List.of(0, 1)) {
+            controls.answer = _ -> new Reply.Content(FileEntry.page(List.of()));
+            assertThat(post(node, request, controls.token(Role.READER))).isEqualTo(200);
+
+            for (String object : List.of("acme,0\n", "{\"slices\":[]}", "DELETE FROM notes", "")) {
+                controls.answer = _ -> new Reply.Content(object.getBytes(UTF_8));
+                assertThat(post(node, request, controls.token(Role.OPERATOR))).isEqualTo(200);
+                assertThat(post(node, request, controls.token(Role.READER))).isEqualTo(403);
+            }
+        }
     }
 
     @Test

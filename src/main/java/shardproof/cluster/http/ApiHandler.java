@@ -1,5 +1,6 @@
 package shardproof.cluster.http;
 
+import shardproof.manifest.Manifest;
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
@@ -238,6 +239,10 @@ final class ApiHandler {
         } finally {
             stateEpoch(exchange, Objects.requireNonNull(epoch.get()));
         }
+        if (request instanceof Request.ManifestNode && !Manifest.isPart(((Reply.Content) reply).bytes())) {
+            // A reader is told the names of shard maps, scripts and slices, but these hold tenants and keys.
+            require(caller, Role.OPERATOR);
+        }
         return bulkhead.compute(caller.role(), () -> Content.json(reply));
     }
 
@@ -342,6 +347,7 @@ final class ApiHandler {
         return switch (thrown) {
             case HttpFailure failure -> failure;
             case CompletionException _ -> failure(Objects.requireNonNull(thrown.getCause()));
+            case BadInputException bad when bad.getCause() instanceof SecurityException -> new HttpFailure(HTTP_FORBIDDEN, message);
             case BadInputException bad -> new HttpFailure(HTTP_BAD_REQUEST, bad.code(), message);
             case NotLeaderException _ -> new HttpFailure(Problem.NOT_LEADER, message);
             case UnavailableException _ -> new HttpFailure(HTTP_UNAVAILABLE, message);
