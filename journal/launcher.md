@@ -16,8 +16,6 @@ So a build is an immutable folder, `.build/HASH`, made from a copy of the source
   the wait would have stored new code under the old name, to be run again once the edit was undone. Now the copy is
   what gets hashed.
 
-One thing cannot be had with `exec`: a JVM that fails to start exits with 1, which also means MISMATCH.
-
 ## Start-up
 
 The goals were a 1,000-row `verify` in 2 s and `status` in 1 s, as whole processes. Such a `verify` loads about 5,000
@@ -47,18 +45,23 @@ unknown when the JVM starts.
 Two more things that were seen with the ahead-of-time cache: `--add-modules jdk.incubator.vector` cost 0.35 s a start
 and printed a warning each time, and a heap of 40 GB turned the cache off without a word.
 
-## The trial start
+## A start that fails
 
-A trial start tells a JVM that cannot start from a MISMATCH. Staying as the JVM's parent would do that for nothing, but a signal that cannot be caught would then
-miss the JVM. So the launcher remembers a trial that passed, with its flags, limits, cgroup, JDK and boot. It never does so under a user's own flags, or without
-overcommitment. `--help` fell from 0.78, 0.75 and 0.58 s in 0.6.0 to 0.68, 0.70 and 0.56, with all other changes since. The goal of 0.6 times is missed.
-A limit on processes that is reached only later can still end a start with 1, as it could between a trial and its start.
+A JVM that cannot start exits with 1, which also means MISMATCH.
+
+| Option | Outcome |
+|---|---|
+| A trial start before each command | It slows every command, and a limit can still be reached between the trial and the start. |
+| Remember a trial that passed, with its flags, limits, cgroup, JDK and boot | Used in 0.7.0. `--help` fell from 0.78, 0.75 and 0.58 s to 0.68, 0.70 and 0.56, but the gap grew to days. |
+| A flag that makes the JVM abort instead | We know of none outside its debug builds. |
+| **Stay as the JVM's parent, and have a MISMATCH reported as 101** | At first rejected, since a signal that cannot be caught would miss the JVM, and a killed `release` would go on. `setpriv --pdeathsig KILL` closes that in the kernel. A thread that watches the parent would leave it some milliseconds. |
+
+A node still replaces the launcher, because supervisors pause it and read its limits by process id. A worker makes a trial first, and so does every command on a machine without `setpriv`.
 
 ## Its statuses and options
 
 `./shardproof` builds into `.build/` if the sources have changed, and exits with 70 if it cannot. `JAVA_HOME` chooses the JDK.
-`SHARDPROOF_JAVA_OPTS` adds flags such as `-Xmx8g`. A JVM that cannot start would exit with 1, like a MISMATCH, so the launcher makes a trial start
-first, and exits with 70 if that fails. It remembers a trial that passed in `~/.cache/shardproof/`, or below `XDG_CACHE_HOME`. A JVM that crashes, or that the system refuses memory, ends with 134. Only nodes then write the JVM's report,
+`SHARDPROOF_JAVA_OPTS` adds flags such as `-Xmx8g`. A JVM that cannot start would exit with 1, like a MISMATCH, so the launcher exits with 70 in its place. A JVM that crashes, or that the system refuses memory, ends with 134. Only nodes then write the JVM's report,
 since it goes to standard output too; `-XX:-SuppressFatalErrorMessage` turns it on for other commands.
 `--home` and `--java-home` print the
 build's folder and the JDK's. In a checkout, `scripts/package` packs a release archive into `dist/`.

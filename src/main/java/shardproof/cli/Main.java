@@ -121,7 +121,8 @@ public final class Main {
             // Left to the JVM this would exit with 1, which means MISMATCH.
             crash.printStackTrace(System.err);
         } finally {
-            exit(status);
+            // The launcher asks for another number, to tell this answer from the 1 of a JVM that cannot start.
+            exit(status == ExitCode.FAILED ? Integer.getInteger("shardproof.failed", status) : status);
         }
     }
 

@@ -49,7 +49,12 @@ class LauncherTest {
                         while (System.getProperty("grow") != null) {
                             held.add(new byte[1 << 20]);
                         }
+                        if (System.getProperty("stay") != null) {
+                            Thread.sleep(600_000);
+                        }
                         System.in.read();
+                        int status = Integer.getInteger("status", 0);
+                        System.exit(status == 1 ? Integer.getInteger("shardproof.failed", 1) : status);
                     }
                 }
                 """);
@@ -119,7 +124,7 @@ class LauncherTest {
 
     @Test
     void rebuildsLeaveARunningProgramItsJars() throws Exception {
-        Process running = launcher().start();
+        Process running = launcher("node", "worker").start();
         try {
             String[] pidAndLauncher = running.inputReader(UTF_8).readLine().split(" ", 2);
             assertThat(pidAndLauncher[0]).as("the JVM replaces the script").isEqualTo(String.valueOf(running.pid()));
@@ -187,24 +192,40 @@ class LauncherTest {
     }
 
     @Test
-    void aTrialThatPassedStandsOnlyUnderTheSameLimits() throws Exception {
-        ProcessBuilder launcher = launcher("verify");
-        launcher.environment().keySet().removeIf(name -> name.matches(".*JAVA.*_OPT(ION)?S"));
-        launcher.environment().put("XDG_CACHE_HOME", root.resolve("cache").toString());
-        Path passed = root.resolve("cache/shardproof/started-verify");
-        Result.of(launcher).expect(0);
-        var tried = Files.getLastModifiedTime(passed);
+    void aMismatchExitsWithOneAndOtherAnswersKeepTheirNumbers() throws Exception {
+        Result.of(launcher("--home")).expect(0);
+        for (int status : List.of(1, 2, 3, 4)) {
+            ProcessBuilder launcher = launcher("verify");
+            launcher.environment().put("SHARDPROOF_JAVA_OPTS", "-Dstatus=" + status);
+            assertThat(Result.of(launcher).expect(status).err()).isEmpty();
+        }
+    }
 
-        Result.of(launcher).expect(0);
-        assertThat(Files.getLastModifiedTime(passed)).isEqualTo(tried);
+    @ParameterizedTest
+    @CsvSource({"KILL,137", "TERM,143", "INT,130", "HUP,129"})
+    void aSignalToTheLauncherEndsItsJvm(String signal, int status) throws Exception {
+        ProcessBuilder builder = launcher("verify");
+        builder.command().addAll(0, List.of("env", "--default-signal"));
+        builder.environment().put("SHARDPROOF_JAVA_OPTS", "-Dstay");
+        Process launcher = builder.start();
+        long pid = Long.parseLong(launcher.inputReader(UTF_8).readLine().split(" ", 2)[0]);
+        ProcessHandle jvm = ProcessHandle.of(pid).orElseThrow();
+        try {
+            Result.of(Result.process(root, "bash", "-c", "kill -s $0 $1", signal, launcher.pid())).expect(0);
 
-        launcher.command().addAll(0, List.of("bash", "-c", "ulimit -v 500000 && exec \"$@\"", "bash"));
-        assertThat(Result.of(launcher).expect(70).err()).contains("the JVM does not start");
+            assertThat(launcher.waitFor()).isEqualTo(status);
+            // An orphan may stay a zombie, which has no command.
+            for (int look = 0; look < 3000 && jvm.info().command().isPresent(); look++) {
+                Thread.sleep(20);
+            }
+            assertThat(jvm.info().command()).isEmpty();
+        } finally {
+            jvm.destroyForcibly();
+        }
     }
 
     /** The stand-in for the JVM passes its trial, and then fails as one does that finds the limit on processes reached. */
     @Test
-    @KnownBug("a JVM that cannot start after its trial has passed exits with 1, like a MISMATCH")
     void aStartThatFailsAfterItsTrialIsNoMismatch() throws Exception {
         Result.of(launcher("--home")).expect(0);
         Path jdk = root.resolve("jdk");

@@ -53,7 +53,7 @@ class ReleaseArchiveTest {
                 .redirectError(Redirect.DISCARD)
                 .start();
         Path cluster = temporary.resolve("shardproof-");
-        while (ended.isAlive() && ended.children().noneMatch(child -> mentions(child, cluster))) {
+        while (ended.isAlive() && ended.descendants().noneMatch(child -> mentions(child, cluster))) {
             Thread.sleep(20);
         }
         ended.destroy();
