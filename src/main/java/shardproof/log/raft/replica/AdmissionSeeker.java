@@ -54,9 +54,12 @@ final class AdmissionSeeker {
      * @param early whether the node has only just started, and so takes no floor that would disturb the others
      */
     Admission.Outcome seek(Replica current, List<PeerState> first, boolean early) throws InterruptedException {
+        // This comes first, since any other reason to wait may advise a recovery.
+        Optional<Admission.Wait> superseded = Admission.superseded(current.state(), marks.recent(), recover);
         Optional<String> distrust = config.revoked().distrust();
         if (distrust.isPresent()) {
-            return new Admission.Wait(early ? LOOKING : peers.refusals() + distrust.get(), false);
+            return superseded.orElseGet(
+                    () -> new Admission.Wait(early ? LOOKING : peers.refusals() + distrust.get(), false));
         }
         inheritDoubt(first);
         owed = null;

@@ -81,6 +81,23 @@ class SupersededNodesTest {
 
     @Test
     @Execution(CONCURRENT)
+    void anOldNodeThatDoesNotKnowWhoIsRevokedAdvisesNoRecovery() throws IOException {
+        try (var cluster = serving()) {
+            cluster.stop();
+            cluster.distrust = Optional.of("a mark is missing, so try --recover");
+            Node first = cluster.nodes.getFirst();
+            first.start();
+            first.awaitDetail("a mark is missing");
+
+            recoverElsewhere(cluster);
+
+            first.awaitDetail(SUPERSEDED);
+            assertThat(first.replica.health().detail()).doesNotContain("--recover");
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void oldNodesNeitherAdviseNorAcceptARecoveryThatDoesNotNameTheLaterEpoch() throws IOException {
         try (var cluster = serving()) {
             recoverElsewhere(cluster);

@@ -61,6 +61,7 @@ public final class TestCluster implements AutoCloseable {
     public Store store = Stores.open(Map.of());
 
     final Set<String> revoked = ConcurrentHashMap.newKeySet();
+    volatile Optional<String> distrust = Optional.empty();
 
     private final Set<Node> writesHeld = ConcurrentHashMap.newKeySet();
     private final Set<Node> readsHeld = ConcurrentHashMap.newKeySet();
@@ -139,6 +140,11 @@ public final class TestCluster implements AutoCloseable {
                         @Override
                         public Set<String> recorded() {
                             return Set.copyOf(revoked);
+                        }
+
+                        @Override
+                        public Optional<String> distrust() {
+                            return distrust;
                         }
                     },
                     storeOf(this),
