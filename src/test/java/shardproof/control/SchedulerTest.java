@@ -246,6 +246,45 @@ class SchedulerTest {
         assertThat(task).isNotDone();
     }
 
+    @Test
+    void theTenMinutesIncludeAWorkersOwnWaitAndEndWithoutAFurtherReport() {
+        CompletableFuture<Result> task = submit("task");
+        int seconds = 0;
+        while (!task.isDone()) {
+            var _ = poll("only", "task");
+            tick(TICKS_PER_SECOND);
+            if (++seconds % 125 == 0) {
+                finish("only", new Result.Stalled("the store is throttling requests", true));
+            }
+        }
+
+        assertThat(seconds).isEqualTo(600);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReadThatGoesWellOutlastsThemAndThenSavesTheOtherTasks(boolean hasStalledToo) {
+        var full = new Result.Stalled("no room", false);
+        CompletableFuture<Result> read = submit("read");
+        assertThat(granted(poll("sound"))).containsExactly("read");
+        if (hasStalledToo) {
+            finish("sound", "read", full);
+            tick(TICKS_PER_SECOND);
+        }
+        CompletableFuture<Result> task = submit("task");
+        for (int second = 1; second <= 700; second++) {
+            var rows = Map.of("job", new WorkerActivity(new Activity(0, second, 0), 0));
+            var _ = scheduler.poll(new Request.Poll("sound", "sound", "", ++sequence, 1, 0, List.of("read"), rows, null));
+            stallFor(1, full);
+        }
+        assertThat(List.of(read, task)).noneMatch(CompletableFuture::isDone);
+
+        finish("sound", "read", new ManifestResult.Sealed("done"));
+        stallFor(2, full);
+        assertThat(read).isCompleted();
+        assertThat(task).isNotDone();
+    }
+
     private void stallFor(int seconds, Result.Stalled stalled) {
         for (int second = 0; second < seconds; second++) {
             var _ = poll("only");

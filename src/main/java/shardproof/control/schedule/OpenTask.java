@@ -35,6 +35,9 @@ final class OpenTask {
     /** How long its first holder had had it when a second got a copy. */
     long ticksBeforeCopy;
 
+    /** The tick at which it last stalled, or -1. */
+    long stalledAt = -1;
+
     int losses;
 
     /** The worker that has reported on it since it was last leased. Any other holder may still be running it. */

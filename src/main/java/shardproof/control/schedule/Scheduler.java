@@ -69,7 +69,6 @@ public final class Scheduler {
 
     private final Map<String, Activity> activity = new HashMap<>();
     private final Stalls stalls = new Stalls();
-    private final LastingStalls lasting = new LastingStalls();
     private final WorkerFaults faults = new WorkerFaults(this::present);
 
     private long ticks;
@@ -273,7 +272,7 @@ public final class Scheduler {
         if (worker != null) {
             worker.finished++;
         }
-        lasting.succeeded(task);
+        stalls.succeeded(task);
         task.choice.finishedBy(workerId);
         // The fault was those workers' own.
         task.unserved.remove(workerId);
@@ -321,6 +320,7 @@ public final class Scheduler {
         barring.entrySet().removeIf(each -> endBar(each.getKey(), each.getValue()));
         if (ticks % TICKS_PER_SECOND == 0) {
             present().forEach(this::noteHungMounts);
+            stalls.overdue(ticks).forEach(this::giveUpIfHopeless);
         }
         if (faults.expire(ticks)) {
             dispatcher.dispatchSoon();
@@ -501,8 +501,7 @@ public final class Scheduler {
             requeue(task, worker);
             return;
         }
-        boolean ownDisk = workerFault == null ? !stall.storeDown() : workerFault == Code.WORK_STORE;
-        if (!waitsForRoom && ownDisk && ++task.refusedWrites > REFUSED_WRITES_TO_GIVE_UP) {
+        if (!waitsForRoom && Stalls.lacksRoom(stall) && ++task.refusedWrites > REFUSED_WRITES_TO_GIVE_UP) {
             fail(task, Result.Refused.of(new Refusal(Code.WORK_STORE, stall.cause())));
             return;
         }
@@ -514,16 +513,16 @@ public final class Scheduler {
                 return;
             }
         }
-        postpone(task, worker, stall);
-        if (lasting.stalled(task, ticks)) {
-            var refusal = new Refusal(
-                    ownDisk ? Code.WORK_STORE : Code.STORE_UNAVAILABLE,
-                    stall.cause() + " (gave up after " + LastingStalls.LONGEST_SECONDS + " s)");
-            // A failure may cancel or end further tasks.
-            tasksOf(task.job()).toList().stream()
-                    .filter(each -> !each.future.isDone())
-                    .forEach(each -> fail(each, Result.Refused.of(refusal)));
+        // A worker that cannot answer its question holds up no job that has others.
+        if (task.addressee == null || !hasWorkerBesides(task.job(), Set.of(worker.poll.worker()))) {
+            stalls.count(task, stall, idleTicks(task), ticks);
         }
+        postpone(task, worker, stall);
+    }
+
+    private void giveUpIfHopeless(String job) {
+        stalls.reasonToGiveUp(tasksOf(job).toList(), lastMoveByJob.getOrDefault(job, 0L), ticks)
+                .ifPresent(refusal -> refuse(job, refusal));
     }
 
     private void postpone(OpenTask task, KnownWorker worker, Result.Stalled stall) {

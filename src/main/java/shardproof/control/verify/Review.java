@@ -1,5 +1,7 @@
 package shardproof.control.verify;
 
+import shardproof.rules.Judge;
+import shardproof.common.Refusal;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -72,16 +74,28 @@ final class Review {
     /** Reviews every shard's verdict, asked for or not, once the reading of the archive has ended, well or not. */
     CompletableFuture<Void> archive(CompletableFuture<ScanStage.Archive> read) {
         JobState state = listing.state();
+        if (read.isCompletedExceptionally() && session.job.live()) {
+            Refusal fault = liveFault(read);
+            unreadable = fault == null ? null : fault.reason();
+            return Futures.done();
+        }
         if (read.isCompletedExceptionally()) {
             return TaskFailedException.of(read.exceptionNow()) instanceof Result.Refused refused
                             && refused.found() != null
                             && !state.standing().isEmpty()
-                            && !session.job.live()
                     ? raise(session.job.shards(), refused.found().reason())
                     : Futures.done();
         }
         return (session.job.live() ? ownFiles(read.join()) : allFiles(read.join()))
                 .thenCompose(voided -> Findings.resolve(session, state));
+    }
+
+    /** What has ended the reading of a live archive, unless the next round gets past it. */
+    static @Nullable Refusal liveFault(CompletableFuture<ScanStage.Archive> failed) {
+        return TaskFailedException.of(failed.exceptionNow()) instanceof Result.Refused refused
+                        && !LiveArchive.fileVanished(refused)
+                ? Judge.summary(refused.refusals())
+                : null;
     }
 
     private CompletableFuture<Void> allFiles(ScanStage.Archive archive) {

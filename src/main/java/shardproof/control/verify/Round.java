@@ -1,5 +1,6 @@
 package shardproof.control.verify;
 
+import shardproof.common.Code;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -64,7 +65,6 @@ final class Round {
     private final Set<Integer> decided = new TreeSet<>();
     private final Set<Integer> listed = new TreeSet<>();
     private Set<Integer> scope = Set.of();
-    private @Nullable String liveFault;
 
     Round(
             Session session,
@@ -96,7 +96,7 @@ final class Round {
     /** Why a standing verdict could be neither borne out nor voided. */
     @Nullable
     String unreadable() {
-        return liveFault != null ? liveFault : review.unreadable();
+        return review.unreadable();
     }
 
     /** Brings the shards to their verdicts, and then shows the archive to the audits, if there are any. */
@@ -130,7 +130,7 @@ final class Round {
                     opened.keySet().removeAll(review.voided());
                     CompletableFuture<ScanStage.Archive> archive = stage.archiveIfRead();
                     return session.job.live() && archive != null && archive.isCompletedExceptionally()
-                            ? stopLive(opened, TaskFailedException.of(archive.exceptionNow()))
+                            ? stopLive(opened.keySet(), Review.liveFault(archive))
                             : decide(opened, listingTicks);
                 });
     }
@@ -140,14 +140,11 @@ final class Round {
     }
 
     /** A faulty file of a live archive voids no verdict: the next listing records that it stops them all. */
-    private CompletableFuture<Void> stopLive(
-            Map<Integer, CompletableFuture<ShardComparison>> opened, Result.Trouble trouble) {
-        if (!(trouble instanceof Result.Refused refused) || LiveArchive.fileVanished(refused)) {
+    private CompletableFuture<Void> stopLive(Set<Integer> shards, @Nullable Refusal fault) {
+        if (fault == null) {
             return Futures.done();
         }
-        Refusal fault = Judge.summary(refused.refusals());
-        liveFault = fault.reason();
-        List<Decision> refusals = opened.keySet().stream()
+        List<Decision> refusals = shards.stream()
                 .map(shard ->
                         Decision.refused(shard, listing.state().shard(shard).generation(), fault))
                 .toList();
@@ -250,16 +247,27 @@ final class Round {
         return Futures.each(pending, each -> each)
                 .thenCompose(byShard -> decisions.guardMisplaced(
                         byShard.stream().flatMap(List::stream).toList(), session.environment.stamp(caller)))
-                .thenCompose(all -> surveyTables(all).thenApply(surveyed -> all))
-                .thenCompose(all -> detector.listAndRecord(
-                                List.of(), new ChangeDetector.Scope(listing.sourcesListed(), true, scope), caller)
-                        .thenApply(again -> all.stream()
-                                .filter(decision -> citesCurrentFiles(decision) && !isNewlyRefused(decision, again))
-                                .filter(decision -> listing.isInLedger(decision.shard()))
-                                .filter(decision -> !unreadTables.containsKey(decision.shard()))
-                                .toList()))
+                .thenCompose(all -> areOutages(all) ? CompletableFuture.completedFuture(all) : stillTrue(all))
                 .thenCompose(
                         all -> pin(all).thenCompose(pinned -> Futures.inTurn(Decisions.entries(all), this::record)));
+    }
+
+    /** Such refusals say nothing of any file, and a further listing would only wait for the same store again. */
+    private static boolean areOutages(List<Decision> all) {
+        return !all.isEmpty()
+                && all.stream()
+                        .allMatch(each -> each.verdict() == Verdict.REFUSED && each.code() == Code.STORE_UNAVAILABLE);
+    }
+
+    private CompletableFuture<List<Decision>> stillTrue(List<Decision> all) {
+        return surveyTables(all)
+                .thenCompose(surveyed -> detector.listAndRecord(
+                        List.of(), new ChangeDetector.Scope(listing.sourcesListed(), true, scope), caller))
+                .thenApply(again -> all.stream()
+                        .filter(decision -> citesCurrentFiles(decision) && !isNewlyRefused(decision, again))
+                        .filter(decision -> listing.isInLedger(decision.shard()))
+                        .filter(decision -> !unreadTables.containsKey(decision.shard()))
+                        .toList());
     }
 
     /** An audit, which gives verdicts only to released shards, reads no source. */
