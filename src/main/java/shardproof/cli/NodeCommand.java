@@ -1,5 +1,6 @@
 package shardproof.cli;
 
+import com.github.luben.zstd.util.Native;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -70,12 +71,26 @@ final class NodeCommand {
             System.setProperty("org.slf4j.simpleLogger.dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
             // A node that lost a thread to an Error may look well and do nothing. A restart is always safe.
             Main.haltIfAThreadDiesOf(Error.class);
+            loadZstandard();
             // A control node has no orderly stop: a signal ends it as a crash would, so there is one way to come back.
             try (Closeable _ = start(
                     credentialFolder == null ? Credential.from(System.getenv()) : new Credential(credentialFolder))) {
                 new CountDownLatch(1).await();
             }
             return ExitCode.OK;
+        }
+    }
+
+    /** Its classes would unpack it on their first use, and stay unusable if the disk were full at that moment. */
+    private static void loadZstandard() throws IOException {
+        try {
+            Native.load();
+        } catch (LinkageError e) {
+            throw new IOException(
+                    "the Zstandard library cannot be loaded from " + System.getProperty("java.io.tmpdir")
+                            + ". Make room there, or name another folder with -Djava.io.tmpdir in SHARDPROOF_JAVA_OPTS: "
+                            + e.getMessage(),
+                    e);
         }
     }
 

@@ -53,7 +53,7 @@ public final class TaskRunner {
             result = stalled(requireNonNull(e.getCause()));
         } catch (IOException | CancellationException e) {
             result = stalled(e);
-        } catch (RuntimeException | VirtualMachineError | LinkageError e) {
+        } catch (RuntimeException | VirtualMachineError e) {
             LoggerFactory.getLogger(TaskRunner.class).debug("A task broke off", e);
             result = new Result.Crashed(e.toString(), reader.currentFile());
         }
