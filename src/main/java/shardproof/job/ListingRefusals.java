@@ -18,7 +18,7 @@ import shardproof.job.ListingFindings.Objection;
 /** Adds up the {@link ListingFindings} of a listing's ranges. The result depends on neither their order nor their bounds. */
 public final class ListingRefusals {
     private static final String UNMARKED =
-            ": lacks the _SUCCESS that a folder beside it has, so its export never finished";
+            "lacks the _SUCCESS that a folder beside it has, so its export never finished";
 
     private static final String EMPTY =
             "is empty, and a folder beside it has a _SUCCESS, so its export never finished. Let it finish, or remove the folder if it is no part of the export";
@@ -34,7 +34,11 @@ public final class ListingRefusals {
 
     /** Whether a refusal is of a batch that holds the shard's files, and not of a marker that a later export may have left. */
     public static boolean namesOwnBatch(Refusal refusal) {
-        return refusal.reason().endsWith(UNMARKED);
+        return refusal.path() != null && refusal.equals(unmarked(refusal.path(), false));
+    }
+
+    private static Refusal unmarked(String batch, boolean shared) {
+        return Refusal.at(Code.EXPORT_UNFINISHED, batch, UNMARKED + (shared ? ", and it may lack files of any shard" : ""));
     }
 
     public void add(ListingFindings findings) {
@@ -93,12 +97,7 @@ public final class ListingRefusals {
         String parent = ListingCheck.parentOf(path);
         parts.forEach((owner, part) -> {
             if (part.unmarkedBatch() != null && (part.markedBatch() || shared.markedBatch())) {
-                Refusal refusal = new Refusal(
-                        Code.EXPORT_UNFINISHED,
-                        part.unmarkedBatch()
-                                + UNMARKED
-                                + (owner == SHARED ? ", and it may lack files of any shard" : ""),
-                        part.unmarkedBatch());
+                Refusal refusal = unmarked(part.unmarkedBatch(), owner == SHARED);
                 part.shards().forEach(shard -> refuse(shard, refusal));
             }
             if (part.emptyBatch() != null && (part.markedBatch() || shared.markedBatch())) {
