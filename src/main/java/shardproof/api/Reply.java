@@ -144,13 +144,19 @@ public interface Reply {
 
     /** {@code publicKey} is Ed25519, as PEM. In each of the {@code jobsWithAlarms}, a shard has an alarm or lacks released rows. */
     record Deployment(
-            String id, String publicKey, List<String> jobs, List<WorkerStatus> workers, List<String> jobsWithAlarms) {
+            String id,
+            String publicKey,
+            List<String> jobs,
+            List<WorkerStatus> workers,
+            List<String> jobsWithAlarms,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> waits) {
         public Deployment {
             jobsWithAlarms = List.copyOf(Objects.requireNonNullElse(jobsWithAlarms, List.of()));
+            waits = List.copyOf(Objects.requireNonNullElse(waits, List.of()));
         }
 
         public Deployment(String id, String publicKey, List<String> jobs, List<WorkerStatus> workers) {
-            this(id, publicKey, jobs, workers, List.of());
+            this(id, publicKey, jobs, workers, List.of(), List.of());
         }
     }
 

@@ -408,7 +408,10 @@ public sealed interface Request<R> {
         }
     }
 
-    /** Reads one node of a manifest's tree, by its SHA-256 in hex. One that is gone is refused with {@code manifest-lost}. */
+    /**
+     * Reads one node of a manifest's tree, by its SHA-256 in hex. One that is gone is refused with {@code manifest-lost}. An
+     * operator can also read any other object of the evidence.
+     */
     @Route("/v1/manifest-node")
     record ManifestNode(String sha256) implements Read<Reply.Content> {}
 
@@ -471,9 +474,17 @@ public sealed interface Request<R> {
      * Has the workers write every offending key of some shards to the work store. It takes as long as they do.
      *
      * @param generations by shard, that of the verdict which the caller has seen
+     * @param overtaken whether the caller's last list ended in {@code try-again}. New gates and erasures then wait for this one.
      */
     @Route("/v1/list-offenders")
-    record ListOffenders(String name, Map<Integer, Long> generations) implements OfFullList<FullList.Answer> {}
+    record ListOffenders(
+            String name,
+            Map<Integer, Long> generations,
+            @Nullable Boolean overtaken) implements OfFullList<FullList.Answer> {
+        public ListOffenders(String name, Map<Integer, Long> generations) {
+            this(name, generations, null);
+        }
+    }
 
     /** Reads one block of a list's object, counted from 0. An object has one for each 40 of its {@code indexBytes}. */
     @Route("/v1/offender-block")

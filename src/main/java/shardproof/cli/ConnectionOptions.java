@@ -5,8 +5,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 import shardproof.cli.client.Connection;
+import shardproof.cli.output.Text;
 import shardproof.common.BadInputException;
 import shardproof.control.LocalService;
 import shardproof.job.Job;
@@ -19,6 +22,10 @@ final class ConnectionOptions {
 
     @Option(names = "--server", paramLabel = "URL[,URL...]", description = "Ask a cluster, by its control nodes.")
     private @Nullable String servers;
+
+    @Spec(Spec.Target.MIXEE)
+    @SuppressWarnings("NullAway.Init")
+    private CommandSpec command;
 
     boolean given() {
         return state != null || servers != null;
@@ -61,7 +68,8 @@ final class ConnectionOptions {
     }
 
     private Connection cluster() {
-        return Connection.cluster(Objects.requireNonNull(servers), System.getenv());
+        return Connection.cluster(Objects.requireNonNull(servers), System.getenv())
+                .telling(line -> command.commandLine().getErr().println(Text.visible(line)));
     }
 
     private @Nullable Path localFolder() {

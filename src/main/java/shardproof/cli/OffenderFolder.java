@@ -71,6 +71,7 @@ final class OffenderFolder implements Closeable {
 
     /** A list without keys gets one empty file, since engines refuse a pattern that matches none. */
     void fetch(Api service, FullList list) throws IOException {
+        dropDrafts();
         BiFunction<Ref, Integer, byte[]> blocks =
                 (object, block) -> service.call(new Request.OffenderBlock(job.name(), list.id(), object, block))
                         .bytes();
@@ -106,6 +107,10 @@ final class OffenderFolder implements Closeable {
 
     @Override
     public void close() throws IOException {
+        dropDrafts();
+    }
+
+    private void dropDrafts() throws IOException {
         for (int file = 0; file < files; file++) {
             Files.deleteIfExists(draft(file));
         }

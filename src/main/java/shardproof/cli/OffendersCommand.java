@@ -39,6 +39,9 @@ import shardproof.reconcile.Verdict;
             "Totals by kind go to standard error. Exits 3 if a chosen shard has no verdict, since its keys are unknown."
         })
 final class OffendersCommand extends JobCommand {
+    /** Each gate that was under way already can outdate one list. */
+    private static final int MAX_LISTS = 8;
+
     enum Format {
         CSV,
         JSONL
@@ -100,19 +103,26 @@ final class OffendersCommand extends JobCommand {
             if (!pending.isEmpty()) {
                 return refuse(pending);
             }
-            FullList.Answer answer = service.await(new Request.ListOffenders(job.name(), generations));
-            FullList list = answer.list();
-            if (list == null) {
-                return refuse(answer.refusals());
+            for (int attempt = 1; ; attempt++) {
+                FullList.Answer answer = service.await(new Request.ListOffenders(job.name(), generations, attempt > 1));
+                FullList list = answer.list();
+                if (list == null) {
+                    return refuse(answer.refusals());
+                }
+                files.fetch(service, list);
+                Map<Integer, Refusal> stale = service.await(
+                                new Request.EndOffenders(job.name(), list.id(), list.generations(), list.advice()))
+                        .refusals();
+                if (stale.isEmpty()) {
+                    files.publish();
+                    printTotals(list, out);
+                    return ExitCode.OK;
+                }
+                if (attempt == MAX_LISTS || stale.values().stream().anyMatch(each -> each.code() != Code.TRY_AGAIN)) {
+                    return refuse(stale);
+                }
+                remark("A gate or an act has outdated the list, so it is made again.");
             }
-            files.fetch(service, list);
-            answer = service.await(new Request.EndOffenders(job.name(), list.id(), list.generations(), list.advice()));
-            if (!answer.refusals().isEmpty()) {
-                return refuse(answer.refusals());
-            }
-            files.publish();
-            printTotals(list, out);
-            return ExitCode.OK;
         }
     }
 
@@ -137,9 +147,14 @@ final class OffendersCommand extends JobCommand {
             }
             int undecided = 0;
             for (ShardStatus shard : status.shards()) {
+                if (out().checkError()) {
+                    return ExitCode.CRASHED;
+                }
                 if (shard.verdict() == Verdict.MISMATCH) {
                     ShardStatus whole = service.withAllOffenders(job, shard);
-                    StatusReport.offenders(whole).forEach(offender -> print(job, shard.shard(), offender));
+                    StatusReport.offenders(whole).stream()
+                            .takeWhile(_ -> !out().checkError())
+                            .forEach(offender -> print(job, shard.shard(), offender));
                     printTotals(whole);
                 } else if (shard.verdict() != Verdict.VERIFIED) {
                     undecided++;

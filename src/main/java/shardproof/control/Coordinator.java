@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Caller;
@@ -29,6 +28,7 @@ import shardproof.control.runtime.Alarms;
 import shardproof.control.runtime.Environment;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.Precedence;
+import shardproof.control.runtime.Precedence.Rival;
 import shardproof.control.schedule.Scheduler;
 import shardproof.control.service.HeapBudget;
 import shardproof.control.tasks.Session;
@@ -101,7 +101,7 @@ final class Coordinator implements Service {
         scheduler.tick();
         alarms.tick();
         audits.tick();
-        live = new Views.Live(drivers.tick(), scheduler.workers());
+        live = new Views.Live(drivers.tick(), scheduler.workers(), precedence.notices());
     }
 
     /** {@code name} is that under which the ledger remembers the request, if its sender gave it one. */
@@ -121,11 +121,12 @@ final class Coordinator implements Service {
             case Request.Context request -> read(() -> context(request.name()));
             case Request.Verify request -> {
                 Supplier<CompletableFuture<Reply.Started>> start = () -> verify(caller, request, name);
-                yield (request.afresh() ? awaitRepeats(request.job()) : Futures.done())
+                yield (request.afresh() ? giveWay(Rival.auditsOf(request.job().name())) : Futures.done())
                         .thenCompose(turn -> request.release() ? oblige(caller, start) : change(caller, start));
             }
             case Request.Audit request ->
-                awaitRepeats(request.job()).thenCompose(turn -> change(caller, () -> audit(caller, request)));
+                giveWay(Rival.auditsOf(request.job().name()))
+                        .thenCompose(turn -> change(caller, () -> audit(caller, request)));
             case Request.Import request -> change(caller, () -> new Imports(intake).restore(caller, request, name));
             case Request.ImportNode request -> read(() -> intake.keepEvidence(request.bytes()));
             case Request.ExportKeys request -> read(() -> new KeyTransfer(environment, ledger).export(request));
@@ -232,16 +233,20 @@ final class Coordinator implements Service {
                 intake.removals());
     }
 
-    private CompletableFuture<?> fullList(Caller caller, Request.OfFullList<?> request) {
-        return drivers.current(Views.require(ledger, request.name()).job().name())
+    private CompletableFuture<Object> fullList(Caller caller, Request.OfFullList<?> request) {
+        JobState asked = Views.require(ledger, request.name());
+        CompletableFuture<Object> answer = drivers.current(request.name())
                 .fullLists()
                 .answer(caller, request)
-                .exceptionally(failure -> {
-                    throw Futures.cause(failure) instanceof CancellationException
-                            ? new UnavailableException(
-                                    "the job was edited or cancelled while its keys were listed; run this again")
-                            : new CompletionException(Futures.cause(failure));
-                });
+                .thenApply(Object.class::cast);
+        return repeatIfCancelled(caller, Set.of(request.name()), answer, () -> {
+            JobState now = ledger.find(request.name());
+            if (now == null || !now.job().equals(asked.job()) || now.revision().equals(asked.revision())) {
+                throw new UnavailableException(
+                        "the job was edited or cancelled while its keys were listed; run this again");
+            }
+            return fullList(caller, request);
+        });
     }
 
     private CompletableFuture<Reply.Done> forget(Caller caller, String job, @Nullable String name) {
@@ -349,18 +354,22 @@ final class Coordinator implements Service {
 
     /** A change that may add obligations, and so void the work of any job's commands. */
     private <T> CompletableFuture<T> oblige(Caller caller, Supplier<CompletableFuture<T>> step) {
-        return onLoop(precedence::giveWay).thenCompose(turn -> change(caller, step));
+        return giveWay(Rival.OBLIGING).thenCompose(turn -> change(caller, step));
     }
 
-    /** A read afresh gives the job a new revision, which cancels its commands. One that has begun again ends first. */
-    private CompletableFuture<Void> awaitRepeats(Job job) {
-        return onLoop(() -> precedence.giveWayIn(job.name()));
+    private CompletableFuture<Void> giveWay(Rival request) {
+        return onLoop(() -> precedence.giveWay(request));
     }
 
+    /** A new revision of a job cancels its commands, which then begin again, ahead of that job's further audits. */
     private <T> CompletableFuture<T> repeatIfCancelled(
             Caller caller, Set<String> jobs, CompletableFuture<T> command, Supplier<CompletableFuture<T>> again) {
         return command.exceptionallyCompose(failure -> Futures.cause(failure) instanceof CancellationException
-                ? onLoop(() -> precedence.repeating(jobs, change(caller, again)))
+                ? onLoop(() -> {
+                    Precedence.Ticket ticket = precedence.ticket(caller.left());
+                    ticket.overtakenBy(jobs.stream().map(Rival::auditsOf).toList());
+                    return environment.onLoop(change(caller, again)).whenComplete((_, _) -> ticket.end());
+                })
                 : CompletableFuture.failedFuture(failure));
     }
 

@@ -47,8 +47,8 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
     private static final int MAX_WORKERS_NAMED = 20;
 
     /** What the leader knows besides the ledger. */
-    record Live(Map<String, JobStatus.Progress> progress, List<Reply.WorkerStatus> workers) {
-        static final Live NOTHING = new Live(Map.of(), List.of());
+    record Live(Map<String, JobStatus.Progress> progress, List<Reply.WorkerStatus> workers, List<String> waits) {
+        static final Live NOTHING = new Live(Map.of(), List.of(), List.of());
     }
 
     <R> R read(Request.Read<R> any) {
@@ -66,7 +66,8 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
                         Statements.signingKey(ledger).publicKeyPem(),
                         jobNames(ledger),
                         live.workers(),
-                        jobsWithAlarms());
+                        jobsWithAlarms(),
+                        live.waits());
         };
         return any.replyType().cast(reply);
     }
@@ -257,7 +258,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
     }
 
     private @Nullable List<String> warnings(JobState state) {
-        List<String> warnings = new ArrayList<>();
+        List<String> warnings = new ArrayList<>(state.runs().isEmpty() ? List.of() : live.waits());
         if (state.unlisted() != null) {
             warnings.add("The last listing failed, so these verdicts may be out of date: " + state.unlisted());
         }

@@ -38,7 +38,8 @@ public final class ListingRefusals {
     }
 
     private static Refusal unmarked(String batch, boolean shared) {
-        return Refusal.at(Code.EXPORT_UNFINISHED, batch, UNMARKED + (shared ? ", and it may lack files of any shard" : ""));
+        return Refusal.at(
+                Code.EXPORT_UNFINISHED, batch, UNMARKED + (shared ? ", and it may lack files of any shard" : ""));
     }
 
     public void add(ListingFindings findings) {

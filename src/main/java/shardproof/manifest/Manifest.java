@@ -1,11 +1,11 @@
 package shardproof.manifest;
 
-import java.util.stream.Stream;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import shardproof.common.Parallel;
 import shardproof.common.Sha256;
 

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import shardproof.common.KnownBug;
 
 /** The real launcher and build script, around a one-class program and a stand-in for Maven that counts its calls. */
 @Tag("slow")
@@ -211,7 +210,8 @@ class LauncherTest {
         long pid = Long.parseLong(launcher.inputReader(UTF_8).readLine().split(" ", 2)[0]);
         ProcessHandle jvm = ProcessHandle.of(pid).orElseThrow();
         try {
-            Result.of(Result.process(root, "bash", "-c", "kill -s $0 $1", signal, launcher.pid())).expect(0);
+            Result.of(Result.process(root, "bash", "-c", "kill -s $0 $1", signal, launcher.pid()))
+                    .expect(0);
 
             assertThat(launcher.waitFor()).isEqualTo(status);
             // An orphan may stay a zombie, which has no command.

@@ -23,6 +23,11 @@ class NodeStartTest {
         return Result.of(Jvm.process(
                 List.of("-Djava.io.tmpdir=" + temporary),
                 Main.class,
-                List.of("node", "worker", "--dir=" + temporary, "--server=https://127.0.0.1:1", "--credential=" + temporary.resolve("absent"))));
+                List.of(
+                        "node",
+                        "worker",
+                        "--dir=" + temporary,
+                        "--server=https://127.0.0.1:1",
+                        "--credential=" + temporary.resolve("absent"))));
     }
 }

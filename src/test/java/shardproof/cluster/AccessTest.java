@@ -1,8 +1,5 @@
 package shardproof.cluster;
 
-import shardproof.manifest.FileEntry;
-import shardproof.manifest.Node;
-import shardproof.api.Reply;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -30,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.Role;
 import shardproof.cli.Result;
@@ -40,6 +38,8 @@ import shardproof.cluster.http.ApiServer;
 import shardproof.cluster.http.Routes;
 import shardproof.common.BadInputException;
 import shardproof.common.Json;
+import shardproof.manifest.FileEntry;
+import shardproof.manifest.Node;
 
 @Timeout(120)
 @Tag("slow")

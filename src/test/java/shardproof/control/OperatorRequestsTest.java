@@ -272,7 +272,8 @@ class OperatorRequestsTest extends OnSite {
                                 0,
                                 null,
                                 "Hang; SlowDown",
-                                Map.of(site.path("afar") + "/", "Hang", site.path("archive") + "/", "SlowDown"))));
+                                Map.of(site.path("afar") + "/", "Hang", site.path("archive") + "/", "SlowDown"))),
+                List.of());
         JobStatus status = new Views(ledger, new EvidenceStore(site.store, "/unused/"), live)
                 .read(new Request.Status("notes", null, null, false));
 

@@ -274,7 +274,8 @@ class SchedulerTest {
         CompletableFuture<Result> task = submit("task");
         for (int second = 1; second <= 700; second++) {
             var rows = Map.of("job", new WorkerActivity(new Activity(0, second, 0), 0));
-            var _ = scheduler.poll(new Request.Poll("sound", "sound", "", ++sequence, 1, 0, List.of("read"), rows, null));
+            var _ = scheduler.poll(
+                    new Request.Poll("sound", "sound", "", ++sequence, 1, 0, List.of("read"), rows, null));
             stallFor(1, full);
         }
         assertThat(List.of(read, task)).noneMatch(CompletableFuture::isDone);

@@ -33,7 +33,7 @@ public record AuditRun(Job job, boolean recorded, RunWatcher.Ended ended) {
 
     public static AuditRun complete(Connection service, Request.Audit request, PrintWriter err)
             throws InterruptedException {
-        Reply.Auditing audit = service.call(request);
+        Reply.Auditing audit = service.await(request);
         if (audit.run() == null) {
             throw new UnavailableException("the audit has not started: " + audit.obstacle());
         }

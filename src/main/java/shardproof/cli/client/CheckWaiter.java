@@ -3,11 +3,16 @@ package shardproof.cli.client;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import shardproof.api.Api;
+import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
 import shardproof.common.Failures;
@@ -18,8 +23,9 @@ final class CheckWaiter {
 
     private CheckWaiter() {}
 
-    /** Waits however long the listing takes, unless no worker is seen for as long as {@code timeout}. */
-    static <R> R await(Api api, Request<R> request, Duration timeout) {
+    /** Waits however long the listing takes, unless no worker is seen for as long as {@code timeout}. It tells once of each wait for another command. */
+    static <R> R await(Api api, Request<R> request, Duration timeout, Consumer<String> told) {
+        Set<String> known = new HashSet<>();
         var reply = new FutureTask<>(() -> api.call(request));
         Thread.startVirtualThread(reply);
         int pollsWithoutWorkers = 0;
@@ -27,7 +33,11 @@ final class CheckWaiter {
             try {
                 return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(reply, timeout.dividedBy(POLLS)));
             } catch (TimeoutException e) {
-                pollsWithoutWorkers = lacksWorkers(api) ? pollsWithoutWorkers + 1 : 0;
+                Reply.Deployment seen = look(api);
+                pollsWithoutWorkers = seen != null && seen.workers().isEmpty() ? pollsWithoutWorkers + 1 : 0;
+                if (seen != null) {
+                    seen.waits().stream().filter(known::add).forEach(told);
+                }
             } catch (ExecutionException e) {
                 throw new UncheckedIOException(Failures.unwrap(e));
             }
@@ -35,12 +45,12 @@ final class CheckWaiter {
         throw new UnavailableException("no worker is connected to list the stores; start one, and run this again");
     }
 
-    private static boolean lacksWorkers(Api api) {
+    private static Reply.@Nullable Deployment look(Api api) {
         try {
-            return api.call(new Request.Overview()).workers().isEmpty();
+            return api.call(new Request.Overview());
         } catch (UnavailableException e) {
             // The check's own request reports an outage that lasts.
-            return false;
+            return null;
         }
     }
 }

@@ -9,6 +9,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import shardproof.api.Api;
 import shardproof.api.ClientPlaces;
 import shardproof.api.JobStatus;
@@ -24,12 +25,24 @@ import shardproof.job.Job;
 import shardproof.store.Store;
 import shardproof.store.Stores;
 
-/** A command's connection to the service, with the requests that several commands make. */
-public record Connection(Api api, Closeable onClose) implements Api, AutoCloseable {
+/**
+ * A command's connection to the service, with the requests that several commands make.
+ *
+ * @param told gets the reason why a request waits
+ */
+public record Connection(Api api, Closeable onClose, Consumer<String> told) implements Api, AutoCloseable {
     private static final int MAX_REPORTS = 3;
 
     /** Of the 64 MiB that a request may have, this leaves room for the job and for JSON's escapes. */
     private static final int MAX_CERTIFICATE_CHARACTERS = 48 << 20;
+
+    public Connection(Api api, Closeable onClose) {
+        this(api, onClose, _ -> {});
+    }
+
+    public Connection telling(Consumer<String> listener) {
+        return new Connection(api, onClose, listener);
+    }
 
     public static Connection local(Path state) throws IOException {
         LocalService service = LocalService.open(state);
@@ -116,7 +129,7 @@ public record Connection(Api api, Closeable onClose) implements Api, AutoCloseab
 
     /** Like {@link #call}, for a request that needs workers. */
     public <R> R await(Request<R> request) {
-        return CheckWaiter.await(api, request, RunWatcher.OUTAGE_TIMEOUT);
+        return CheckWaiter.await(api, request, RunWatcher.OUTAGE_TIMEOUT, told);
     }
 
     /** Callers take "no refusal" as a pass, so an outcome that is left out must not reach them. */

@@ -56,6 +56,8 @@ public final class RunWatcher {
                 }
                 if (status.progress() != null) {
                     display.show(status.progress(), Objects.requireNonNullElse(status.warnings(), List.of()));
+                } else if (status.warnings() != null) {
+                    display.warn(status.warnings());
                 }
             } catch (UnavailableException e) {
                 if (System.nanoTime() - answeredNanos > timeout.toNanos()) {

@@ -1,6 +1,5 @@
 package shardproof.cluster.http;
 
-import shardproof.manifest.Manifest;
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
@@ -50,6 +49,7 @@ import shardproof.common.Failures;
 import shardproof.common.Json;
 import shardproof.job.TopFolders;
 import shardproof.log.NotLeaderException;
+import shardproof.manifest.Manifest;
 
 /** Answers one exchange: who asks, whether they may, and what the leader's service says. */
 final class ApiHandler {
@@ -347,7 +347,8 @@ final class ApiHandler {
         return switch (thrown) {
             case HttpFailure failure -> failure;
             case CompletionException _ -> failure(Objects.requireNonNull(thrown.getCause()));
-            case BadInputException bad when bad.getCause() instanceof SecurityException -> new HttpFailure(HTTP_FORBIDDEN, message);
+            case BadInputException bad
+            when bad.getCause() instanceof SecurityException -> new HttpFailure(HTTP_FORBIDDEN, message);
             case BadInputException bad -> new HttpFailure(HTTP_BAD_REQUEST, bad.code(), message);
             case NotLeaderException _ -> new HttpFailure(Problem.NOT_LEADER, message);
             case UnavailableException _ -> new HttpFailure(HTTP_UNAVAILABLE, message);

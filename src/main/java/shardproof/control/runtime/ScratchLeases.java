@@ -9,6 +9,7 @@ import java.util.Map;
  */
 public final class ScratchLeases {
     private static final long IDLE_TICKS = 600L * Environment.TICKS_PER_SECOND;
+    private static final long IN_USE_TICKS = 30L * Environment.TICKS_PER_SECOND;
 
     private final Alarms alarms;
     private final Map<String, Long> lastTicks = new HashMap<>();
@@ -28,8 +29,22 @@ public final class ScratchLeases {
         lastTicks.put(prefix, alarms.ticks() + IDLE_TICKS);
     }
 
+    /** Takes over the leases on what clients are fetching. Work under way has ended with its session. */
+    public void inherit(ScratchLeases old) {
+        old.lastTicks.forEach((prefix, last) -> {
+            if (last != Long.MAX_VALUE && last >= old.alarms.ticks()) {
+                lastTicks.put(prefix, alarms.ticks() + last - old.alarms.ticks());
+            }
+        });
+    }
+
     public void end(String prefix) {
         lastTicks.remove(prefix);
+    }
+
+    /** Whether it is held, or was renewed in the last half minute. */
+    public boolean isInUse(String prefix) {
+        return lastTicks.getOrDefault(prefix, 0L) - alarms.ticks() > IDLE_TICKS - IN_USE_TICKS;
     }
 
     public boolean covers(String object) {

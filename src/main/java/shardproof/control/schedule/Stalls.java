@@ -1,20 +1,20 @@
 package shardproof.control.schedule;
 
-import shardproof.common.Refusal;
-import shardproof.common.Code;
-import java.util.Optional;
-import java.util.List;
-import com.google.common.collect.Table;
-import com.google.common.collect.HashBasedTable;
 import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Table;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.task.Result;
 
 /** Remembers why tasks had to wait, and tells when a check or a whole job has waited long enough. Times are ticks. */
@@ -102,10 +102,8 @@ final class Stalls {
     /** The jobs that have reached their limit. */
     List<String> overdue(long now) {
         lasting.values().removeIf(series -> now - series.latest().at() > FORGOTTEN_TICKS);
-        return lasting.cellSet().stream()
-                .filter(cell -> now >= cell.getValue().deadline())
-                .map(Table.Cell::getRowKey)
-                .distinct()
+        return lasting.rowKeySet().stream()
+                .filter(job -> lasting.row(job).values().stream().anyMatch(series -> now >= series.deadline()))
                 .toList();
     }
 

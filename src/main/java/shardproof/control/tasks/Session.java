@@ -233,6 +233,7 @@ public final class Session {
     /** Ends the job's session before this one. */
     public void succeed(Session old) {
         inheritedRuns = Set.of();
+        leases.inherit(old.leases);
         old.end();
         writer.succeed(old.writer);
     }

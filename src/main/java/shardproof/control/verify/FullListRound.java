@@ -48,6 +48,7 @@ final class FullListRound {
     private final Map<Integer, Refusal> refusals = new TreeMap<>();
     private final Map<Integer, Long> advised = new TreeMap<>();
     private String advice = "";
+    private boolean overtaken;
 
     FullListRound(
             Session session,
@@ -64,7 +65,9 @@ final class FullListRound {
         this.failures = failures;
     }
 
-    CompletableFuture<FullList.Answer> run() {
+    /** If an earlier list was overtaken, this one goes ahead of new gates until it has been fetched. */
+    CompletableFuture<FullList.Answer> run(boolean wasOvertaken) {
+        overtaken = wasOvertaken;
         return afterListing(listing -> {
             var sides = new ScanStage(session, listing, failures, new ManifestInspector(session), new Meter());
             CompareStage stage = CompareStage.judgingAgain(sides);
@@ -89,6 +92,10 @@ final class FullListRound {
 
     private CompletableFuture<FullList.Answer> afterListing(
             Function<ListingSnapshot, CompletableFuture<FullList.Answer>> step) {
+        if (overtaken) {
+            // A ticket runs out during a long join, so each listing takes one.
+            session.precedence.ticket(() -> !session.leases.isInUse(id)).overtaken();
+        }
         return detector.survey(tables -> tables.afresh(List.copyOf(generations.keySet())))
                 .thenCompose(surveyed -> detector.listAndRecord(List.of(), ChangeDetector.Scope.ALL, caller.name()))
                 .thenCompose(listing -> {

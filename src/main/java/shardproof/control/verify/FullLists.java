@@ -45,7 +45,7 @@ public record FullLists(Session session, ChangeDetector detector) {
 
     public CompletableFuture<?> answer(Caller caller, Request.OfFullList<?> any) {
         return switch (any) {
-            case Request.ListOffenders request -> make(caller, requireShards(request.generations()), 1);
+            case Request.ListOffenders request -> make(caller, request, 1);
             case Request.OffenderBlock request -> read(request);
             case Request.EndOffenders request -> end(request);
         };
@@ -85,11 +85,13 @@ public record FullLists(Session session, ChangeDetector detector) {
                         .toList());
     }
 
-    private CompletableFuture<FullList.Answer> make(Caller caller, Map<Integer, Long> generations, int round) {
+    private CompletableFuture<FullList.Answer> make(Caller caller, Request.ListOffenders request, int round) {
+        Map<Integer, Long> generations = requireShards(request.generations());
         String id = Json.sha256(session.environment.randomId()).substring(0, 16);
         session.leases.hold(id);
         var failures = new TaskFailures();
-        return failures.watch(new FullListRound(session, detector, caller, generations, id, failures).run())
+        return failures.watch(new FullListRound(session, detector, caller, generations, id, failures)
+                        .run(Boolean.TRUE.equals(request.overtaken())))
                 .whenComplete((_, _) -> session.leases.renew(id))
                 .thenCompose(answer ->
                         answer.list() == null ? remove(id).thenApply(done -> answer) : completedFuture(answer))
@@ -97,7 +99,7 @@ public record FullLists(Session session, ChangeDetector detector) {
                     Result.Trouble trouble = TaskFailedException.of(failure);
                     if (trouble instanceof Result.Lost && round < MAX_ROUNDS) {
                         return session.forgetObjects(failures.lost)
-                                .thenCompose(forgotten -> make(caller, generations, round + 1));
+                                .thenCompose(forgotten -> make(caller, request, round + 1));
                     }
                     Refusal refusal = trouble instanceof Result.Refused refused
                             ? Judge.summary(refused.refusals())
@@ -138,13 +140,20 @@ public record FullLists(Session session, ChangeDetector detector) {
                     boolean stands = job.doubt() == null
                             && generations.equals(Maps.toMap(
                                     generations.keySet(),
-                                    shard -> job.shard(shard).generation()))
+                                    shard -> job.shard(shard).generation()));
+                    if (stands
                             && (request.advice().isEmpty()
-                                    || request.advice().equals(groundsOfAdvice(session, generations.keySet())));
-                    var stale = new Refusal(
-                            Code.VERIFY_AGAIN,
-                            "files or obligations have changed while the keys were fetched; verify again");
-                    return new FullList.Answer(null, stands ? Map.of() : Maps.toMap(generations.keySet(), _ -> stale));
+                                    || request.advice().equals(groundsOfAdvice(session, generations.keySet())))) {
+                        return new FullList.Answer(null, Map.of());
+                    }
+                    Refusal stale = stands
+                            ? new Refusal(
+                                    Code.TRY_AGAIN,
+                                    "obligations have changed while the keys were fetched; run this again")
+                            : new Refusal(
+                                    Code.VERIFY_AGAIN,
+                                    "files or obligations have changed while the keys were fetched; verify again");
+                    return new FullList.Answer(null, Maps.toMap(generations.keySet(), _ -> stale));
                 });
     }
 

@@ -1,7 +1,5 @@
 package shardproof.control.verify;
 
-import shardproof.rules.Judge;
-import shardproof.common.Refusal;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +11,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.control.listing.Findings;
 import shardproof.control.listing.LiveArchive;
 import shardproof.control.runtime.Futures;
@@ -26,6 +25,7 @@ import shardproof.ledger.VerdictCommand;
 import shardproof.manifest.Changes;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
+import shardproof.rules.Judge;
 import shardproof.rules.ShardState;
 import shardproof.task.ManifestTask;
 import shardproof.task.Result;

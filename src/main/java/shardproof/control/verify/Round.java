@@ -1,6 +1,5 @@
 package shardproof.control.verify;
 
-import shardproof.common.Code;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -13,6 +12,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.audit.AuditStage;
 import shardproof.control.listing.ChangeDetector;

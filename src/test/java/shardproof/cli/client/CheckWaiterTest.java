@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -18,6 +19,8 @@ class CheckWaiterTest {
     private static final Reply.Checked ANSWER = new Reply.Checked(List.of());
 
     private final CompletableFuture<Reply.Checked> listing = new CompletableFuture<>();
+
+    private final List<String> told = new ArrayList<>();
 
     @AfterEach
     void endTheListing() {
@@ -45,6 +48,7 @@ class CheckWaiterTest {
                     : List.of();
         });
         assertThat(reply).isSameAs(ANSWER);
+        assertThat(told).containsExactly("Gates wait.");
     }
 
     private Reply.Checked await(IntFunction<List<Reply.WorkerStatus>> workersAtLook) {
@@ -57,9 +61,15 @@ class CheckWaiterTest {
                         .cast(
                                 request instanceof Request.Check
                                         ? listing.join()
-                                        : new Reply.Deployment("id", "key", List.of(), workersAtLook.apply(++looks)));
+                                        : new Reply.Deployment(
+                                                "id",
+                                                "key",
+                                                List.of(),
+                                                workersAtLook.apply(++looks),
+                                                List.of(),
+                                                List.of("Gates wait.")));
             }
         };
-        return CheckWaiter.await(api, new Request.Check(null, List.of(), false), Duration.ofMillis(10));
+        return CheckWaiter.await(api, new Request.Check(null, List.of(), false), Duration.ofMillis(10), told::add);
     }
 }
