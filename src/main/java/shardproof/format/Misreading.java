@@ -70,7 +70,16 @@ public enum Misreading {
             "Have an engine rewrite the file",
             SPARK,
             PYICEBERG),
-    ZERO_PARTITION("the file leaves it to its partition, whose value is zero, false or empty", Cure.REWRITE, PYICEBERG),
+    ABSENT_VALUE(
+            "the file leaves it to a partition that is zero, false or empty, or to a default that is a date, time or float",
+            Cure.REWRITE,
+            PYICEBERG),
+    DEFAULT_IN_NULL_STRUCT(
+            "the file leaves a field to its default, and its struct is NULL in some rows", Cure.REWRITE, PYICEBERG),
+    REUSED_NAME(
+            "the files store another column under its name",
+            "Rename it in the table, and follow that in the archive's `names` or `uncompared`",
+            DELTA_RS),
     NULL_LIST_OF_STRUCTS(
             "a list or map of structs is NULL in it, and is read as an empty one",
             "Keep the column as JSON text on both sides",

@@ -32,7 +32,7 @@ final class ColumnRules {
 
     static void checkSide(SideSettings side, List<Column> columns, List<String> key) {
         checkNames(side.names(), columns);
-        checkUncompared(side.uncompared(), side.names(), columns);
+        checkUncompared(side.uncompared(), side.names(), columns, side.table() != null);
         side.units().forEach((column, unit) -> checkUnit(column, unit, columns));
         side.nulls().keySet().forEach(column -> checkNull(column, columns, key));
     }
@@ -56,9 +56,12 @@ final class ColumnRules {
         }
     }
 
-    static void checkUncompared(List<String> uncompared, Map<String, List<String>> names, List<Column> columns) {
+    /** A table has one schema, in which a new column may have a renamed one's former name. In a folder, that could be an older file's. */
+    static void checkUncompared(
+            List<String> uncompared, Map<String, List<String>> names, List<Column> columns, boolean inTable) {
         require(uncompared.size() <= Job.MAX_COLUMNS, "at most %d columns can be uncompared", Job.MAX_COLUMNS);
         Set<String> compared = new HashSet<>(Column.names(columns));
+        compared.removeIf(name -> inTable && names.containsKey(name));
         names.values().forEach(compared::addAll);
         for (String name : uncompared) {
             JobRules.checkColumnName(name);

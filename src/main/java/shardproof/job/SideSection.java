@@ -36,7 +36,11 @@ final class SideSection {
 
         Optional<Setting> uncompared = section.apply("uncompared");
         List<String> uncomparedNames = uncompared.map(Setting::texts).orElse(List.of());
-        uncompared.ifPresent(given -> given.check(() -> ColumnRules.checkUncompared(uncomparedNames, names, columns)));
+        uncompared.ifPresent(given -> given.check(() -> ColumnRules.checkUncompared(
+                uncomparedNames,
+                names,
+                columns,
+                archive && section.apply("format").isPresent())));
 
         Map<String, Unit> units = new HashMap<>();
         for (Setting entry : section.apply("units").map(Setting::entries).orElse(List.of())) {

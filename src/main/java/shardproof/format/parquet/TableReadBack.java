@@ -29,10 +29,11 @@ final class TableReadBack extends EngineChecks {
     private final TableMatch match;
     private final BitSet paired = new BitSet();
 
-    /** By their first leaf, the definition levels from which optional lists and maps of structs are not NULL. */
-    private final ListMultimap<Integer, Integer> listsOfStructs = ArrayListMultimap.create();
-
+    private final ListMultimap<Integer, NullTrap> nullTrapsByLeaf = ArrayListMultimap.create();
     private @Nullable FileFault schemaFault;
+
+    /** The definition levels that stand for a NULL which some engine misreads. */
+    private record NullTrap(String column, int from, int before, Misreading misreading) {}
 
     TableReadBack(TableBinding binding, List<QueryEngine> readers, Schema schema, Writer writer, List<Column> columns)
             throws FileFault {
@@ -64,10 +65,9 @@ final class TableReadBack extends EngineChecks {
     @Override
     @Nullable
     FileFault levelFault(int leaf, Levels definitions, int entries) {
-        for (int level : listsOfStructs.get(leaf)) {
-            if (definitions.countReaching(0, entries, level - 1) > definitions.countReaching(0, entries, level)) {
-                return Misreading.NULL_LIST_OF_STRUCTS.fault(
-                        readers, schema.leaves().get(leaf).name(), "");
+        for (NullTrap trap : nullTrapsByLeaf.get(leaf)) {
+            if (definitions.countReaching(0, entries, trap.from) > definitions.countReaching(0, entries, trap.before)) {
+                return trap.misreading.fault(readers, trap.column, "");
             }
         }
         return null;
@@ -87,7 +87,7 @@ final class TableReadBack extends EngineChecks {
             pair(column, field, Shape.of(found));
         } else if (declared.existsDefault()) {
             Misreading other =
-                    format == TableSettings.Format.DELTA ? Misreading.EXISTS_DEFAULT : Misreading.ZERO_PARTITION;
+                    format == TableSettings.Format.DELTA ? Misreading.EXISTS_DEFAULT : Misreading.ABSENT_VALUE;
             note(other.fault(readers, column, FileFault.quote(field.name())));
         }
     }
@@ -98,7 +98,9 @@ final class TableReadBack extends EngineChecks {
         if ((shape.kind() == Shape.Kind.LIST || shape.kind() == Shape.Kind.MAP)
                 && shape.members().getLast().kind() == Shape.Kind.STRUCT
                 && shape.field().element().repetition_type == FieldRepetitionType.OPTIONAL) {
-            listsOfStructs.put(shape.field().firstLeaf(), shape.defined());
+            nullTrapsByLeaf.put(
+                    shape.field().firstLeaf(),
+                    new NullTrap(column, shape.defined() - 1, shape.defined(), Misreading.NULL_LIST_OF_STRUCTS));
         }
         if (shape.kind() == Shape.Kind.STRUCT && field.type() == ColumnType.STRUCT) {
             match.requireAnyField(field, shape.field().children());
@@ -106,7 +108,13 @@ final class TableReadBack extends EngineChecks {
             boolean same = stored.size() == field.children().size();
             for (TableField child : field.children()) {
                 find(column, child, stored);
-                same &= match.position(child, stored) != ColumnMatch.ABSENT;
+                boolean absent = match.position(child, stored) == ColumnMatch.ABSENT;
+                same &= !absent;
+                if (absent && child.absent() != null && shape.field().repetition() == 0) {
+                    nullTrapsByLeaf.put(
+                            shape.field().firstLeaf(),
+                            new NullTrap(column, 0, shape.defined(), Misreading.DEFAULT_IN_NULL_STRUCT));
+                }
             }
             if (!same && shape.field().repetition() > 0) {
                 note(Misreading.CHANGED_STRUCT_IN_LIST.fault(readers, column, ""));

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import shardproof.common.Json;
 import shardproof.format.FileFault;
+import shardproof.format.Misreading;
 import shardproof.format.TableBinding;
 import shardproof.format.TableField;
 import shardproof.input.InputException;
@@ -144,6 +145,14 @@ final class DeltaTable {
                 partitions.forEach(
                         column -> Optional.ofNullable(GeneratedPartition.of(fields, columns, column, zone, flaws))
                                 .ifPresent(generated::add));
+            }
+            Set<String> physicalNames =
+                    columns.stream().map(fields::physicalName).collect(toSet());
+            for (JsonNode column : columns) {
+                String name = fields.name(column);
+                if (physicalNames.contains(name) && !name.equals(fields.physicalName(column))) {
+                    flaws.add(new TableFile.Flaw(name, Misreading.REUSED_NAME));
+                }
             }
             return new DeltaSchema.Bound(
                     new TableBinding(

@@ -140,18 +140,29 @@ final class DataFileFacts {
         return bound;
     }
 
-    /** pyiceberg passes over a partition value that Python takes for false. */
     private static TableField withPartition(TableField field, FieldClaim claim) {
         TableField bound = claim.bind(field);
-        if (bound.absent() == null || bound.absent().equals(field.absent())) {
-            return bound;
-        }
-        boolean zero = switch (field.type()) {
-            case STRING, BYTES, UUID -> bound.absentValue().length == Encoding.HEADER_BYTES;
-            default ->
-                ZEROS.matcher(Values.text(field.type(), bound.absentValue())).matches();
+        return bound.absent() != null && (bound.absent().equals(field.absent()) ? isMiscompared(field) : isZero(bound))
+                ? bound.declaring(new TableField.Declared(field.declared() != null, 0, true, null))
+                : bound;
+    }
+
+    /** pyiceberg holds a default of these types against a filter's value in another form. */
+    private static boolean isMiscompared(TableField field) {
+        return switch (field.type()) {
+            case DATE, TIME, TIMESTAMP -> true;
+            case FLOAT -> field.width() == Float.SIZE;
+            default -> false;
         };
-        return zero ? bound.declaring(new TableField.Declared(field.declared() != null, 0, true, null)) : bound;
+    }
+
+    /** pyiceberg passes over a partition value that Python takes for false. */
+    private static boolean isZero(TableField field) {
+        return switch (field.type()) {
+            case STRING, BYTES, UUID -> field.absentValue().length == Encoding.HEADER_BYTES;
+            default ->
+                ZEROS.matcher(Values.text(field.type(), field.absentValue())).matches();
+        };
     }
 
     private FieldClaim claim(Entry entry, Integer id, List<String> names) throws InputException {

@@ -129,7 +129,8 @@ public abstract class TableSchema<F> {
             F part =
                     bound.type() == ColumnType.STRUCT ? find(parts, List.of(child.name())) : parts.get(children.size());
             if (part == null) {
-                throw differs("the struct " + FileFault.quote(name(field)) + " lacks " + FileFault.quote(child.name()));
+                throw differs("the struct " + FileFault.quote(name(field)) + " lacks " + FileFault.quote(child.name())
+                        + " (a renamed field must get that name back)");
             }
             TableField own = bind(projection, child, part, dotted + "." + name(part));
             // The reader itself refuses a NULL key.

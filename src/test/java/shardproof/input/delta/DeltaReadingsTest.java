@@ -1,6 +1,7 @@
 package shardproof.input.delta;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.input.delta.DeltaFolder.COLUMNS;
 import static shardproof.input.delta.DeltaFolder.json;
@@ -157,6 +158,43 @@ class DeltaReadingsTest {
         assertThatThrownBy(this::rows).hasMessageContaining("'body.b'");
         job = Inputs.withArchive(job, leavingOut("body.b"));
         assertThat(rows()).hasSize(1);
+    }
+
+    @Test
+    void aNewColumnMayTakeARenamedOnesNameUnlessDeltaRsConfusesThem() throws Exception {
+        String columns = """
+                {'name': 'id', 'type': 'long', 'metadata': {'delta.columnMapping.id': 1, 'delta.columnMapping.physicalName': 'id'}},
+                {'name': 'old', 'type': 'string', 'metadata': {'delta.columnMapping.id': 2, 'delta.columnMapping.physicalName': 'body'}},
+                {'name': 'body', 'type': 'string', 'metadata': {'delta.columnMapping.id': 3, 'delta.columnMapping.physicalName': 'c3'}}""";
+        delta.commit(
+                protocol("columnMapping"),
+                metadata(columns, "", "'delta.columnMapping.mode': 'name'"),
+                delta.write("SELECT 1 AS id, 'first' AS body, 'second' AS c3"));
+        job = Inputs.withArchive(
+                job,
+                new SideSettings(null, Map.of("body", "old"), List.of("body"), List.of())
+                        .withTable(new TableSettings(TableSettings.Format.DELTA, null, null, null)));
+        assertReadsBack("under its name");
+        job = Inputs.withArchive(job, job.archiveSettings().withNotReadBy(List.of(QueryEngine.DELTA_RS)));
+        assertThat(rows()).singleElement().asString().contains("first");
+    }
+
+    @Test
+    @KnownBug("no setting follows a struct's renamed field, so audits stop until it gets its name back")
+    void aStructsRenamedFieldCanBeNamed() {
+        assertThatCode(() -> Inputs.withArchive(
+                        Inputs.job(delta.folder, "id int", "body struct<a: int>"),
+                        new SideSettings(null, Map.of("body.a", "b"), List.of(), List.of())))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    @KnownBug("delta-rs's pyarrow filters on an uncompared column miss the rows of files without bounds for it")
+    void anUncomparedColumnNeedsBoundsToo() throws Exception {
+        job = Inputs.withArchive(Inputs.job(delta.folder, "id int"), leavingOut("body"));
+        ObjectNode add = delta.write("SELECT 1 AS id");
+        delta.commit(protocol(), metadata(COLUMNS, "", ""), withStatistics(add, "{'minValues': {'id': 1}}"));
+        assertReadsBack("none for this");
     }
 
     @Test

@@ -316,6 +316,30 @@ class IcebergTrapsTest {
         assertMisleadsOnlyPyiceberg("an empty one");
     }
 
+    @ParameterizedTest
+    @CsvSource({"day date, a default that is", "'nest struct<old: int, young: string>', its struct is NULL"})
+    void someDefaultsMisleadFilters(String column, String cause) throws Exception {
+        var nest = Types.StructType.of(optional(3, "old", Types.LongType.get()));
+        iceberg = new IcebergFolder(
+                folder,
+                3,
+                new Schema(optional(1, "id", Types.LongType.get()), optional(2, "nest", nest)),
+                PartitionSpec.unpartitioned());
+        iceberg.append(iceberg.write(
+                "FROM (VALUES (1, {old: 5}), (2, NULL)) t(id, nest)",
+                "FIELD_IDS {id: 1, nest: {__duckdb_field_id: 2, old: 3}}",
+                2));
+        iceberg.table
+                .updateSchema()
+                .addColumn("day", Types.DateType.get(), Literal.of(5))
+                .addColumn("nest", "young", Types.StringType.get(), null, Literal.of("y"))
+                .commit();
+        job = Inputs.withArchive(
+                Inputs.job(folder, "id int", column),
+                new SideSettings(null, Map.of(), List.of(column.startsWith("day") ? "nest" : "day"), List.of()));
+        assertMisleadsOnlyPyiceberg(cause);
+    }
+
     @Test
     void aWidenedColumnMayNotKeepItsNarrowBounds() throws Exception {
         Map<Integer, ByteBuffer> narrow = Map.of(1, Conversions.toByteBuffer(Types.IntegerType.get(), 1));
