@@ -48,10 +48,17 @@ final class RecoveryCheck {
         }
     }
 
-    /** See {@link Log#ruleOutRecovery}. */
-    CompletableFuture<Optional<String>> ruleOut(Log.Stake stake) {
+    /**
+     * See {@link Log#ruleOutRecovery}. A deletion also waits for the mark of all that is {@code settled}, since nothing else
+     * would show that every disk has gone back.
+     */
+    CompletableFuture<Optional<String>> ruleOut(Log.Stake stake, Position settled) {
         long arrivedNanos = marks.lease().nowNanos();
-        BooleanSupplier covered = () -> marks.lease().covers(replica.epoch(), stake, arrivedNanos);
+        BooleanSupplier marked = () -> stake == Log.Stake.ANSWER || marks.holds(replica.epoch(), settled);
+        BooleanSupplier covered = () -> marks.lease().covers(replica.epoch(), stake, arrivedNanos) && marked.getAsBoolean();
+        if (!marked.getAsBoolean()) {
+            marks.hurry();
+        }
         return covered.getAsBoolean()
                 ? CompletableFuture.completedFuture(Optional.empty())
                 : CompletableFuture.supplyAsync(() -> readUntil(covered, stake), Thread::startVirtualThread);
@@ -83,6 +90,10 @@ final class RecoveryCheck {
     }
 
     private String advice(Log.Stake stake, Marks last) {
+        if (last.unread() == null && stake == Log.Stake.DELETION && marks.isShared() && marks.failure().isPresent()) {
+            return "the leader must write its high-water mark before it permits a deletion, so mend the work store: "
+                    + marks.failure().orElse("");
+        }
         List<String> absent = stake == Log.Stake.ANSWER ? replica.absentPeers() : List.of();
         return "the leader must read the work store, to see that the cluster has not been recovered without it"
                 + (absent.isEmpty() ? ", so" : ". Bring back " + String.join(", ", absent) + ", or")

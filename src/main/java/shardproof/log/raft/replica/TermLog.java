@@ -79,7 +79,7 @@ final class TermLog implements Log, AutoCloseable {
         this.peers = peers;
         this.check = check;
         recoveries = new RecoveryCheck(
-                replica, term, marks, () -> makeWay(replica.ratis().last(), "this node cannot read the work store"));
+                replica, term, marks, () -> makeWay(replica.ratis().last(), "this node cannot use the work store"));
         writes = BatchingLog.start(this::commit);
         reads = BatchingLog.start(none -> {
             confirmLeading();
@@ -140,7 +140,7 @@ final class TermLog implements Log, AutoCloseable {
 
     @Override
     public CompletableFuture<Optional<String>> ruleOutRecovery(Stake stake) {
-        return recoveries.ruleOut(stake);
+        return recoveries.ruleOut(stake, peers.settled().filter(word -> word.epoch().equals(replica.epoch())).map(Settled::position).orElse(Position.EMPTY));
     }
 
     @Override
