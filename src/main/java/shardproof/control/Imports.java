@@ -20,6 +20,7 @@ import shardproof.control.export.JobExport;
 import shardproof.control.export.KeyTransfer;
 import shardproof.control.runtime.Appender;
 import shardproof.control.runtime.Futures;
+import shardproof.control.service.HeapBudget;
 import shardproof.job.Job;
 import shardproof.job.ShardSet;
 import shardproof.ledger.Command;
@@ -156,6 +157,7 @@ record Imports(Intake intake) {
     }
 
     private static JobExport verified(byte[] secret) {
+        HeapBudget.requireRoomToRestore(secret.length);
         try {
             JobExport export = JobExport.parse(secret).withOrigins(_ -> null);
             export.verify(null);

@@ -19,11 +19,12 @@ import shardproof.certificate.Sealed;
 import shardproof.common.Json;
 import shardproof.common.Sha256;
 import shardproof.control.export.JobExport;
+import shardproof.control.service.HeapBudget;
 import shardproof.rules.Release;
 
 /** The encrypted {@link JobExport} in a bundle, which must be about exactly the receipts that lie beside it. */
 public record SealedExport(EvidenceFolder folder) {
-    private static final int HEAP_FACTOR = 10;
+
     private static final int SMALL_HEAP_MIB = 512;
     private static final String NAME = "audit-state.sealed";
     private static final String OTHER_RECEIPTS =
@@ -42,6 +43,7 @@ public record SealedExport(EvidenceFolder folder) {
         if (!exists()) {
             throw new BadEvidenceException("not a bundle: it lacks " + NAME);
         }
+        HeapBudget.requireRoomToRestore(Files.size(file()));
         String ownKeys = EvidenceFolder.readText(folder.publicKey());
         String keys = Objects.requireNonNullElse(trustedKeys, ownKeys);
         JobExport export = JobExport.parse(Sealed.open(Files.readAllBytes(file()), passphrase));
@@ -76,7 +78,7 @@ public record SealedExport(EvidenceFolder folder) {
 
     /** What to say of a sealed file of this size, which a restore holds several times over; empty if a small heap will do. */
     static Optional<String> heapAdvice(long sealedBytes) {
-        long heapMiB = Math.ceilDiv(HEAP_FACTOR * sealedBytes, 1 << 20);
+        long heapMiB = HeapBudget.restoreMiB(sealedBytes);
         return heapMiB <= SMALL_HEAP_MIB
                 ? Optional.empty()
                 : Optional.of("The bundle is large. To restore or audit it, set -Xmx" + heapMiB

@@ -21,4 +21,9 @@ public record RestoredKeys(Store store, String workFolder) {
     public void put(Ref run, byte[] content) throws IOException {
         new Scratch(store, workFolder, FOLDER).putObject(run, content);
     }
+
+    /** Keeps a run from a job's scratch that is too large for the heap. */
+    public void putLarge(String jobId, Ref run) throws IOException {
+        new Scratch(store, workFolder, jobId).copyObject(run, new Scratch(store, workFolder, FOLDER));
+    }
 }

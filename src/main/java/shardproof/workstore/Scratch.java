@@ -4,6 +4,7 @@ import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -21,6 +22,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import org.slf4j.LoggerFactory;
 import shardproof.common.Json;
 import shardproof.common.Sha256;
 import shardproof.store.PathRange;
@@ -37,6 +39,8 @@ public final class Scratch {
     private static final int PACKS_AT_ONCE = 4;
     private static final int MAX_DEAD = 100_000;
     private static final int ENTRY_BYTES = 2 * Integer.BYTES + Sha256.BYTES;
+
+    private static final int COPY_BYTES = 8 << 20;
 
     private final Store store;
     private final ObjectWriter writer;
@@ -113,6 +117,21 @@ public final class Scratch {
     /** Stores what {@link #findObject} gave. Nothing may be left to make it from, so it is synced. */
     void putObject(Ref ref, byte[] object) throws IOException {
         writer.write(folderOf(ref) + ref.sha256(), MemorySegment.ofArray(object), Store.Durability.SYNCED);
+    }
+
+    /** Copies an object of a known size past the heap, unless it is absent. Its readers test the blocks. */
+    void copyObject(Ref ref, Scratch target) throws IOException {
+        try (Arena arena = Arena.ofShared()) {
+            MemorySegment object = arena.allocate(ref.bytes());
+            for (long at = 0; at < ref.bytes(); at += COPY_BYTES) {
+                int length = (int) Math.min(COPY_BYTES, ref.bytes() - at);
+                object.asSlice(at)
+                        .copyFrom(MemorySegment.ofArray(store.read(folderOf(ref) + ref.sha256(), at, length)));
+            }
+            target.writer.write(target.folderOf(ref) + ref.sha256(), object, Store.Durability.SYNCED);
+        } catch (NoSuchFileException | EOFException lost) {
+            LoggerFactory.getLogger(Scratch.class).debug("The object {} is lost already", ref.sha256(), lost);
+        }
     }
 
     /** An object as it is stored. Empty if it is absent, or any block is damaged. */

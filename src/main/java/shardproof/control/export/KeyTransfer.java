@@ -50,9 +50,13 @@ public record KeyTransfer(Environment environment, Ledger ledger) {
         try {
             for (Ref run : ProofRule.keptKeys(job.custody())
                     .flatMap(index -> index.runs().stream())
-                    .filter(KeyTransfer::canTravel)
+                    .filter(each -> each.bytes() > 0)
                     .distinct()
                     .toList()) {
+                if (!canTravel(run)) {
+                    keys().putLarge(job.context().id(), run);
+                    continue;
+                }
                 Optional<byte[]> content = keys().find(job.context().id(), run);
                 if (content.isPresent()) {
                     keys().put(run, content.get());

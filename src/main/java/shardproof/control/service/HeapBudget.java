@@ -6,6 +6,7 @@ import com.google.common.cache.LoadingCache;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Event;
+import shardproof.common.BadInputException;
 import shardproof.common.Json;
 import shardproof.job.Job;
 import shardproof.ledger.JobState;
@@ -79,6 +80,21 @@ public final class HeapBudget {
                 : ("its shard map needs a heap of %d MiB, and the service has %d MiB. Raise -Xmx in SHARDPROOF_JAVA_OPTS on"
                                 + " every control node")
                         .formatted(Math.ceilDiv(8 * mapBytes, 1 << 20), HEAP_BYTES >> 20);
+    }
+
+    /** The heap that is enough to restore an export of this size, which is held several times over. */
+    public static long restoreMiB(long exportBytes) {
+        return Math.ceilDiv(10 * exportBytes, 1 << 20);
+    }
+
+    /** Throws at once if such a restore would exhaust this process's heap. Seven times the size is the least that has worked. */
+    public static void requireRoomToRestore(long exportBytes) {
+        if (7 * exportBytes > HEAP_BYTES) {
+            throw new BadInputException(
+                    ("the bundle needs a heap of %d MiB, and there are %d MiB. Raise -Xmx in SHARDPROOF_JAVA_OPTS, for this"
+                                    + " command and on every control node that is to take it")
+                            .formatted(restoreMiB(exportBytes), HEAP_BYTES >> 20));
+        }
     }
 
     /** What is left below the ceiling for the work on jobs. It may be negative. */

@@ -55,7 +55,8 @@ final class RecoveryCheck {
     CompletableFuture<Optional<String>> ruleOut(Log.Stake stake, Position settled) {
         long arrivedNanos = marks.lease().nowNanos();
         BooleanSupplier marked = () -> stake == Log.Stake.ANSWER || marks.holds(replica.epoch(), settled);
-        BooleanSupplier covered = () -> marks.lease().covers(replica.epoch(), stake, arrivedNanos) && marked.getAsBoolean();
+        BooleanSupplier covered =
+                () -> marks.lease().covers(replica.epoch(), stake, arrivedNanos) && marked.getAsBoolean();
         if (!marked.getAsBoolean()) {
             marks.hurry();
         }
@@ -90,7 +91,10 @@ final class RecoveryCheck {
     }
 
     private String advice(Log.Stake stake, Marks last) {
-        if (last.unread() == null && stake == Log.Stake.DELETION && marks.isShared() && marks.failure().isPresent()) {
+        if (last.unread() == null
+                && stake == Log.Stake.DELETION
+                && marks.isShared()
+                && marks.failure().isPresent()) {
             return "the leader must write its high-water mark before it permits a deletion, so mend the work store: "
                     + marks.failure().orElse("");
         }

@@ -140,7 +140,12 @@ final class TermLog implements Log, AutoCloseable {
 
     @Override
     public CompletableFuture<Optional<String>> ruleOutRecovery(Stake stake) {
-        return recoveries.ruleOut(stake, peers.settled().filter(word -> word.epoch().equals(replica.epoch())).map(Settled::position).orElse(Position.EMPTY));
+        return recoveries.ruleOut(
+                stake,
+                peers.settled()
+                        .filter(word -> word.epoch().equals(replica.epoch()))
+                        .map(Settled::position)
+                        .orElse(Position.EMPTY));
     }
 
     @Override
