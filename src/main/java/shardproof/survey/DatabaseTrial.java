@@ -84,6 +84,9 @@ final class DatabaseTrial {
         try (var database = Database.of(source);
                 var scanner = new RowScanner(job, rule, new byte[RowScanner.HASH_KEY_BYTES])) {
             RowSelection selection = RowSelection.of(database.inspect(source.table()), job, shard);
+            if (job.sources().get(shard).readsDatabase()) {
+                database.requireNoUnseenLag(selection.table());
+            }
             var first = new SliceRows(database, selection, database.firstSlice(selection, SAMPLE_ROWS));
             scanner.scan(first, new FileRole.Data(shard, shard, Map.of()), RowReader.RowGroups.ALL, null, batch -> {
                 sampledRows += batch.size();

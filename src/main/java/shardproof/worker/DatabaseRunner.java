@@ -1,5 +1,6 @@
 package shardproof.worker;
 
+import java.util.function.IntFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -106,13 +107,15 @@ final class DatabaseRunner {
                 List.of());
     }
 
+    /** A verdict rests on a table that is the source, so that may lack no write. Beside an export, the script finds any. */
     private static Result onServer(DatabaseTask.OnServer<?> any, TaskContext context) throws IOException {
         try (var database = connectionsTo(any.database()).get()) {
+            IntFunction<Database> of = shard -> context.job.sources().get(shard).readsDatabase() ? database.caughtUp() : database;
             return switch (any) {
-                case DatabaseTask.CountTable task -> count(database, task, context.job);
+                case DatabaseTask.CountTable task -> count(of.apply(task.shard()), task, context.job);
                 case DatabaseTask.CutTable task ->
                     new DatabaseResult.TableCut(database.slices(task.selection(), task.sliceRows()));
-                case DatabaseTask.ReadSlice task -> read(database.at(task.origin()), task, context);
+                case DatabaseTask.ReadSlice task -> read(of.apply(task.shard()).at(task.origin()), task, context);
             };
         }
     }
@@ -124,6 +127,9 @@ final class DatabaseRunner {
         // A pooler may send each transaction of one connection to another server.
         database.at(origin);
         database.requireNoLargeObjects(selection, job.settingsOf(task.shard()).uncompared());
+        if (job.sources().get(task.shard()).readsDatabase()) {
+            database.requireNoUnseenLag(selection.table());
+        }
         ScriptOptions script = task.script();
         if (script != null) {
             database.requireSafe(selection, script);

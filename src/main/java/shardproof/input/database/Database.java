@@ -1,5 +1,7 @@
 package shardproof.input.database;
 
+import java.sql.SQLException;
+import shardproof.job.Engine;
 import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,6 +36,8 @@ public final class Database implements AutoCloseable {
     private final Dialect dialect;
     private final ServerConnection server;
     private @Nullable String expectedOrigin;
+    private boolean awaitsReplay;
+    private @Nullable StandbyReplay replay;
 
     /** The environment names the password file. */
     public Database(DatabaseUrl url, Map<String, String> environment, ReadLimits limits) {
@@ -60,6 +64,12 @@ public final class Database implements AutoCloseable {
         return this;
     }
 
+    /** Has each step wait until a standby has replayed all that was committed before the first. */
+    public Database caughtUp() {
+        awaitsReplay = url.engine() == Engine.POSTGRESQL;
+        return this;
+    }
+
     /** Names the very table and server that the address now leads to. */
     public String origin(DatabaseTable table) throws InputException {
         return locked(table, sql -> String.join(" ", dialect.origin(sql, table)));
@@ -67,7 +77,7 @@ public final class Database implements AutoCloseable {
 
     /** Takes the name as SQL spells it, and refuses a table whose rows cannot all be read. */
     public DatabaseTable inspect(String name) throws InputException {
-        DatabaseTable table = server.transaction(limits.statementTimeout(), sql -> dialect.find(sql, name));
+        DatabaseTable table = transaction(limits.statementTimeout(), sql -> dialect.find(sql, name));
         if (table.primaryKey().isEmpty()) {
             throw DatabaseTable.unsupported(
                     table.label(), "has no primary key, by which it could be read in slices. Add one.");
@@ -92,10 +102,27 @@ public final class Database implements AutoCloseable {
     }
 
     /** See {@link Dialect#whyMayLag}. */
+    public void requireNoUnseenLag(DatabaseTable table) throws InputException {
+        Optional<String> reason = locked(table, sql -> Optional.ofNullable(dialect.whyMayLag(sql, table)));
+        if (reason.isPresent()) {
+            throw new InputException(unsupported(reason.get()));
+        }
+    }
+
+    /** Null unless another server may take the table's writes, so that only a script could tell what they have changed. */
     public @Nullable Refusal unguardedRefusal(DatabaseTable table) throws InputException {
-        return locked(table, sql -> Optional.ofNullable(dialect.whyMayLag(sql, table)))
-                .map(reason -> new Refusal(Code.DATABASE_UNSUPPORTED, url.place() + ": " + reason))
+        String script = url.engine() == Engine.POSTGRESQL ? " Or use --sql, whose script tests the rows there." : "";
+        return locked(
+                        table,
+                        sql -> dialect.position(sql).readOnly()
+                                ? Optional.of("the server is read-only, so it may be a replica that lacks some writes. Name the primary.")
+                                : Optional.ofNullable(dialect.whyMayLag(sql, table)))
+                .map(reason -> unsupported(reason + script))
                 .orElse(null);
+    }
+
+    private Refusal unsupported(String reason) {
+        return new Refusal(Code.DATABASE_UNSUPPORTED, url.place() + ": " + reason);
     }
 
     /** Counts in the table itself. A damaged index can hide rows from the slices, but not from this. */
@@ -190,15 +217,7 @@ public final class Database implements AutoCloseable {
     SliceSum read(RowSelection selection, KeySlice slice, List<Dialect.ComputedField> computed, Dialect.RecordSink sink)
             throws IOException, FileFault {
         try {
-            return locked(selection, limits.statementTimeout(), sql -> {
-                        var checksum = new SliceChecksum();
-                        dialect.fetch(sql, selection.table(), dialect.where(selection, slice), computed, row -> {
-                            checksum.add(row);
-                            sink.accept(row);
-                        });
-                        return checksum;
-                    })
-                    .finish(slice);
+            return find(selection.table(), dialect.where(selection, slice), computed, sink).finish(slice);
         } catch (OutOfMemoryError e) {
             refuseHugeRow(selection, slice);
             throw e;
@@ -234,11 +253,19 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    void find(DatabaseTable table, String condition, List<Dialect.ComputedField> computed, Dialect.RecordSink sink)
+    /** The sink gets each row once, even if the statement has to be repeated. */
+    SliceChecksum find(DatabaseTable table, String condition, List<Dialect.ComputedField> computed, Dialect.RecordSink sink)
             throws InputException, FileFault {
-        locked(table, sql -> {
-            dialect.fetch(sql, table, condition, computed, sink);
-            return table;
+        var checksum = new SliceChecksum();
+        return locked(table, sql -> {
+            checksum.rewind();
+            dialect.fetch(sql, table, condition, computed, row -> {
+                if (checksum.add(row)) {
+                    sink.accept(row);
+                }
+            });
+            checksum.requireAllAgain();
+            return checksum;
         });
     }
 
@@ -254,7 +281,7 @@ public final class Database implements AutoCloseable {
     /** The lock comes before the step's snapshot, to which a table that was rewritten meanwhile would look empty. */
     private <T, E extends Exception> T locked(RowSelection selection, Duration timeout, Step<T, E> step)
             throws InputException, E {
-        return server.transaction(timeout, sql -> {
+        return transaction(timeout, sql -> {
             if (!dialect.lock(sql, selection.table()).equals(selection.table())) {
                 throw new InputException(
                         Code.FILE_CHANGED,
@@ -268,7 +295,26 @@ public final class Database implements AutoCloseable {
                 Refusal moved = selection.table().moved();
                 throw new InputException(moved.code(), moved.reason());
             }
-            return step.run(new Sql(sql.connection(), dialect.isServer(origin.getFirst())));
+            return step.run(sql.requiring(dialect.isServer(origin.getFirst())));
         });
+    }
+
+    /** The wait comes before any lock, which could hold up the very replay. */
+    private <T, E extends Exception> T transaction(Duration timeout, Step<T, E> step) throws InputException, E {
+        return server.transaction(timeout, sql -> step.run(awaitsReplay ? afterReplay(sql) : sql));
+    }
+
+    private Sql afterReplay(Sql sql) throws SQLException, InputException {
+        if (replay == null) {
+            replay = StandbyReplay.untilNow(sql);
+        }
+        if (!replay.isDoneWithin(limits.lockTimeout(), sql)) {
+            throw new InputException(
+                    Code.STORE_UNAVAILABLE,
+                    url.place() + ": the server is a standby, and has replayed no commit of the last "
+                            + limits.lockTimeout().toSeconds() + " s, so it may lack some writes. Let it catch up, or name the primary."
+                            + " If that is idle, keep psql running there with: SELECT txid_current() \\watch 1");
+        }
+        return sql.requiring(PostgresDialect.required(replay.condition()));
     }
 }

@@ -69,7 +69,7 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
     /** The server's own ids for itself and for a locked table, of which {@link #isServer} takes the first. A copy of either has others, unless it is a standby. */
     abstract List<String> origin(Sql sql, DatabaseTable table) throws SQLException;
 
-    /** Why the server may lack writes to the table, and what to do. Null if it shows that no other server feeds it. */
+    /** Why the server may lack writes to the table in a way that no {@link StandbyReplay} shows, and what to do. Null if it shows that it cannot. */
     abstract @Nullable String whyMayLag(Sql sql, DatabaseTable table) throws SQLException;
 
     /** The table's rows and bytes, by the server's statistics. */

@@ -105,6 +105,7 @@ public final class GuardScript {
 
     private String header(String verb) {
         return """
+                \\encoding UTF8
                 -- %s the %s certified rows of %s.
                 -- Run it with psql -f. A block that finds any other row changes nothing, and stops the script.
                 \\set ON_ERROR_STOP on

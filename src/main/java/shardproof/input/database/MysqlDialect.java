@@ -211,9 +211,7 @@ final class MysqlDialect extends Dialect {
     @Override
     @Nullable
     String whyMayLag(Sql sql, DatabaseTable table) throws SQLException {
-        return position(sql).readOnly()
-                ? "the server is read-only, so it may be a replica that lacks some writes. Name the primary."
-                : MysqlReplication.whyMayLag(sql, version(sql));
+        return MysqlReplication.whyMayLag(sql, version(sql));
     }
 
     @Override

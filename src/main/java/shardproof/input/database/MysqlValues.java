@@ -73,16 +73,20 @@ final class MysqlValues {
 
     /**
      * Most documents equal their parsed text. One with a long number does not, although its text is exact, so then the
-     * strings decide. A search is quadratic in its matches, so it seeks only those that could be something else.
+     * types of its parts decide. The server copies each part for that, so a quick search comes first.
      */
     private static String hasTypedString(String value) {
         String parsed = "CAST(CAST(" + value + " AS CHAR) AS JSON)";
-        String sameStrings = PRINTED_AS_STRINGS.stream()
-                .map(pattern -> "JSON_SEARCH(%s, 'all', '%s') <=> JSON_SEARCH(%s, 'all', '%2$s')"
-                        .formatted(value, pattern, parsed))
-                .collect(Collectors.joining(" AND "));
+        String looksTyped = PRINTED_AS_STRINGS.stream()
+                .map(pattern -> "JSON_SEARCH(%s, 'one', '%s') IS NOT NULL".formatted(parsed, pattern))
+                .collect(Collectors.joining(" OR "));
         // A text that is too long to send cannot be parsed.
-        return "LENGTH(CAST(%1$s AS BINARY)) > 0 AND %1$s <> %2$s AND NOT (%3$s)".formatted(value, parsed, sameStrings);
+        return """
+                LENGTH(CAST(%1$s AS BINARY)) > 0 AND %1$s <> %2$s AND (%3$s) AND (JSON_DEPTH(%1$s) = 1 OR (
+                  SELECT COUNT(*) FROM JSON_TABLE(JSON_EXTRACT(%1$s, '$**.*', '$**[*]'), '$[*]' COLUMNS (part JSON PATH '$')) AS p
+                  WHERE JSON_TYPE(p.part) NOT IN
+                    ('OBJECT', 'ARRAY', 'STRING', 'BOOLEAN', 'NULL', 'INTEGER', 'UNSIGNED INTEGER', 'DOUBLE', 'DECIMAL')) > 0)
+                """.formatted(value, parsed, looksTyped);
     }
 
     /** An invalid ENUM and an empty SET have the number 0, and are printed like an empty label. A label may also be declared twice. */

@@ -144,8 +144,12 @@ final class PostgresDialect extends Dialect {
 
     @Override
     String isServer(String name) {
-        return "(SELECT CASE WHEN " + SERVER_NAME + " = " + literal(name)
-                + " THEN TRUE ELSE pg_catalog.current_setting('another server') IS NULL END)";
+        return required(SERVER_NAME + " = " + literal(name));
+    }
+
+    /** Raises the error of {@link #isServer} on a server for which this condition does not hold. */
+    static String required(String condition) {
+        return "(SELECT CASE WHEN " + condition + " THEN TRUE ELSE pg_catalog.current_setting('another server') IS NULL END)";
     }
 
     @Override
@@ -165,9 +169,8 @@ final class PostgresDialect extends Dialect {
     @Override
     @Nullable
     String whyMayLag(Sql sql, DatabaseTable table) throws SQLException {
-        return position(sql).readOnly() || subscribes(sql, table)
-                ? "the server is a standby or subscribes to the table, so it may lack some writes."
-                        + " Name the primary, or use --sql, whose script tests the rows there."
+        return subscribes(sql, table)
+                ? "the server subscribes to the table, so it may lack some writes. Name the server that publishes it."
                 : null;
     }
 

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The SQL that the reader and the guard script must share. A name or a value becomes ASCII without any quote, dollar sign
- * or line end of its own, so it stays text under every encoding and setting, in a DO block and in psql.
+ * The SQL that the reader and the guard script must share. A name or a value keeps no quote, dollar sign
+ * or line end of its own, so it stays text under every setting, in a DO block and in psql.
  */
 final class PostgresSql {
     /** A row's bytes and a bound's text depend on these, and a policy must raise an error rather than hide rows. */
@@ -45,7 +45,7 @@ final class PostgresSql {
         return (escaped.equals(text) ? "'" : "E'") + escaped + "'";
     }
 
-    /** A text that SQL_ASCII takes too, which knows no Unicode escapes. The outer calls shed the collation "C" of the inner one. */
+    /** Anybody may have chosen a key's text, so a script has it only in hex. The outer calls shed the collation "C" of the inner one. */
     static String converted(String text) {
         return "pg_catalog.textin(pg_catalog.textout(pg_catalog.convert_from(pg_catalog.decode('"
                 + HexFormat.of().formatHex(text.getBytes(UTF_8)) + "', 'hex'), 'UTF8')))";
@@ -103,7 +103,8 @@ final class PostgresSql {
                 .collect(joining());
     }
 
+    /** SQL_ASCII has no escape for any character outside ASCII. */
     private static boolean isPlain(int point) {
-        return (point < 0x80 && Character.isLetterOrDigit(point)) || "_ .:+-".indexOf(point) >= 0;
+        return point >= 0x80 || Character.isLetterOrDigit(point) || "_ .:+-".indexOf(point) >= 0;
     }
 }

@@ -1,5 +1,7 @@
 package shardproof.input.database;
 
+import java.net.SocketTimeoutException;
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -16,9 +18,10 @@ import shardproof.job.DatabaseUrl;
 /** One connection to a server, which is opened when it is needed and dropped after any failure. One thread uses it at a time. */
 final class ServerConnection {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
-    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
+    
     private static final Duration LEASE_CHECK = Duration.ofMillis(100);
     private static final int MAX_PROBES = 8;
+    private static final int PATIENCE_GROWTH = 8;
     private static final int MAX_MESSAGE_CHARACTERS = 300;
 
     private final DatabaseUrl url;
@@ -29,6 +32,8 @@ final class ServerConnection {
     private @Nullable Connection connection;
     private @Nullable SilenceWatch watch;
     private volatile List<String> session = List.of();
+    private volatile boolean probeTimedOut;
+    private volatile long patientUntilNanos;
     private boolean hasPassword;
 
     interface Step<T, E extends Exception> {
@@ -50,35 +55,61 @@ final class ServerConnection {
         disconnect(false);
     }
 
+    /**
+     * A full pool leaves the question after a long statement unanswered, just like a server that hangs. Hanging up frees
+     * a place in the pool, so a new transaction tells the two apart. The step then runs again, and is given much longer.
+     */
     <T, E extends Exception> T transaction(Duration timeout, Step<T, E> step) throws InputException, E {
+        for (long patienceNanos = 0; ; ) {
+            boolean repeat = patienceNanos > 0;
+            long beganNanos = System.nanoTime();
+            patientUntilNanos = beganNanos + patienceNanos;
+            try {
+                return attempt(repeat ? CONNECT_TIMEOUT : timeout.plus(CONNECT_TIMEOUT), timeout, step);
+            } catch (SQLException e) {
+                boolean silent = (watch != null && watch.gaveUp()) || (repeat && session.isEmpty() && isTimeout(e));
+                if (!silent || !probeTimedOut || session.isEmpty()) {
+                    throw silent ? silence() : refusal(e);
+                }
+                patienceNanos = PATIENCE_GROWTH * (System.nanoTime() - beganNanos);
+            }
+        }
+    }
+
+    private <T, E extends Exception> T attempt(Duration toBegin, Duration timeout, Step<T, E> step)
+            throws SQLException, InputException, E {
         boolean finished = false;
+        session = List.of();
         try {
             var sql = new Sql(connect());
-            // The server's own timeout comes first, unless the server has stopped answering.
-            sql.connection()
-                    .setNetworkTimeout(
-                            Runnable::run,
-                            Math.toIntExact(timeout.plus(CONNECT_TIMEOUT).toMillis()));
-            session = List.of();
+            limitWaits(sql.connection(), toBegin);
             dialect.begin(sql, limits.lockTimeout(), timeout);
             if (lease != null) {
                 dialect.limitSilence(sql, limits.readerSilence());
             }
             // Behind a pooler, each transaction may have another.
             session = dialect.session(sql);
+            // The server's own timeout comes first, unless the server has stopped answering.
+            limitWaits(sql.connection(), timeout.plus(CONNECT_TIMEOUT));
             T result = step.run(sql);
             // A driver can take a result that the lease's end has cut short for a whole one.
             requireLease();
             finished = commit(sql);
             return result;
-        } catch (SQLException e) {
-            throw refusal(e);
         } finally {
             if (!finished) {
                 disconnect(true);
                 requireLease();
             }
         }
+    }
+
+    private static void limitWaits(Connection open, Duration limit) throws SQLException {
+        open.setNetworkTimeout(Runnable::run, Math.toIntExact(limit.toMillis()));
+    }
+
+    private static boolean isTimeout(SQLException failure) {
+        return Throwables.getCausalChain(failure).stream().anyMatch(SocketTimeoutException.class::isInstance);
     }
 
     /** The server may have dropped a reader that was still taking a whole result from its buffers. That result counts. */
@@ -99,13 +130,19 @@ final class ServerConnection {
         if (asked.isEmpty() || probes == 0) {
             return false;
         }
-        try (Connection probe = dialect.connect(url, password, PROBE_TIMEOUT)) {
-            probe.setNetworkTimeout(Runnable::run, Math.toIntExact(PROBE_TIMEOUT.toMillis()));
+        Duration timeout = limits.serverSilence().dividedBy(3);
+        probeTimedOut = false;
+        try (Connection probe = dialect.connect(url, password, timeout)) {
+            limitWaits(probe, timeout);
             var sql = new Sql(probe);
             return dialect.session(sql).getLast().equals(asked.getLast())
                     ? dialect.isWorking(sql, asked)
                     : isWorking(asked, password, probes - 1);
         } catch (SQLException e) {
+            if (isTimeout(e)) {
+                probeTimedOut = true;
+                return System.nanoTime() - patientUntilNanos < 0;
+            }
             // A later question may be turned away only because of the earlier ones.
             return probes == MAX_PROBES
                     && (e.getErrorCode() > 0 || !String.valueOf(e.getSQLState()).startsWith("08"));
@@ -162,16 +199,15 @@ final class ServerConnection {
         }
     }
 
+    private InputException silence() {
+        return new InputException(
+                Code.STORE_UNAVAILABLE,
+                url.place() + ": the connection has been silent for " + limits.serverSilence().toSeconds()
+                        + " s, and the server is not seen to work on its statement. If a pooler stands between, it must have room for the job's connections");
+    }
+
     /** It has no cause attached, and quotes no message about a value, since the ledger's readers may not see rows. */
     private InputException refusal(SQLException failure) {
-        if (watch != null && watch.gaveUp()) {
-            watch = null;
-            return new InputException(
-                    Code.STORE_UNAVAILABLE,
-                    url.place() + ": the connection has been silent for "
-                            + limits.serverSilence().toSeconds()
-                            + " s, and the server is not seen to work on its statement. If a pooler or balancer stands between, it must let one more connection reach that server");
-        }
         Code code = dialect.classify(failure, hasPassword);
         String said = String.valueOf(failure.getMessage())
                 .lines()

@@ -22,8 +22,31 @@ final class SliceChecksum {
     private final MessageDigest digest = Sha256.digest();
     private final byte[][] pages = new byte[MAX_ROWS / PAGE_ROWS][];
     private int rows;
+    private int expectedAgain;
 
-    void add(RowRecord row) throws InputException {
+    /** For a statement that is repeated. It must begin with the rows so far, in their order. */
+    void rewind() {
+        expectedAgain = rows;
+    }
+
+    void requireAllAgain() throws InputException {
+        requireSame(expectedAgain == 0);
+    }
+
+    private static void requireSame(boolean same) throws InputException {
+        if (!same) {
+            throw new InputException(Code.STORE_UNAVAILABLE, "a read of the table was cut off, and then began with other rows");
+        }
+    }
+
+    /** Returns whether the row is new. */
+    boolean add(RowRecord row) throws InputException {
+        if (expectedAgain > 0) {
+            int known = rows - expectedAgain--;
+            row.hashColumns(digest);
+            requireSame(Arrays.equals(digest.digest(), 0, BYTES, page(known), offset(known), offset(known) + BYTES));
+            return false;
+        }
         if (rows == MAX_ROWS) {
             throw new InputException(
                     Code.FILE_OVER_LIMIT,
@@ -39,6 +62,7 @@ final class SliceChecksum {
             throw new AssertionError("the page has room for the hash", e);
         }
         rows++;
+        return true;
     }
 
     SliceSum finish(KeySlice slice) {

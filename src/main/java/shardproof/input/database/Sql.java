@@ -22,6 +22,10 @@ record Sql(Connection connection, String sameServer) {
         this(connection, "TRUE");
     }
 
+    Sql requiring(String ofServer) {
+        return new Sql(connection, sameServer + " AND " + ofServer);
+    }
+
     /** A pooler may send each statement of a transaction to another server, so every query on which a read rests has this clause. */
     String where(String condition) {
         return " WHERE " + sameServer + " AND " + condition;

@@ -395,9 +395,9 @@ class GuardScriptTest extends OnDatabase {
         TableContent content = assertSlicesCoverEachRowOnce(odd + "." + odd, 6);
         String script = deleteScript(content);
 
-        assertThat(US_ASCII.newEncoder().canEncode(script)).isTrue();
-        run("BEGIN;\n" + dropScript(content) + "ROLLBACK;").expect(0);
-        assertThat(run(script).expect(0).err()).contains("deleted 4 rows", "deleted 2 rows");
+        String otherEncoding = "SET client_encoding = SJIS;\n";
+        run(otherEncoding + "BEGIN;\n" + dropScript(content) + "ROLLBACK;").expect(0);
+        assertThat(run(otherEncoding + script).expect(0).err()).contains("deleted 4 rows", "deleted 2 rows");
     }
 
     private TableContent content(String table) throws Exception {

@@ -1,5 +1,7 @@
 package shardproof.input.database;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -157,12 +159,13 @@ class MysqlTest extends DatabaseContract {
     }
 
     /** A search of all these strings would take many minutes. */
-    @Test
-    void jsonWithALongNumberAndManyStringsIsReadInTime() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "2024-01-31"})
+    void jsonWithALongNumberAndManyStringsIsReadInTime(String text) throws Exception {
         assumeTrue(product == Product.MYSQL);
         admin.execute(
                 "CREATE TABLE docs (id int PRIMARY KEY, doc json); INSERT INTO docs VALUES"
-                        + " (1, JSON_ARRAY(1.00000000000000000001, CAST(CONCAT('[', REPEAT('\"a\",', 500000), '0]') AS JSON)))");
+                        + " (1, JSON_ARRAY(1.00000000000000000001, CAST(CONCAT('[', REPEAT('\"" + text + "\",', 500000), '0]') AS JSON)))");
         database.close();
         database = open(
                 url("reader", "127.0.0.1", "?sslmode=require"),

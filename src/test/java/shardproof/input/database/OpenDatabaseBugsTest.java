@@ -41,34 +41,4 @@ class OpenDatabaseBugsTest extends OnNotes {
         certify();
     }
 
-    @Test
-    @KnownBug("a database with the encoding SQL_ASCII is refused if a table or column has a name outside ASCII")
-    void anyNameCanBeRead() throws Exception {
-        String other = name + "_ascii";
-        admin.execute("CREATE DATABASE " + other + " TEMPLATE template0 ENCODING SQL_ASCII");
-        try (Connection owner = server.admin(other)) {
-            new Sql(owner).execute("CREATE TABLE words (clé int PRIMARY KEY); INSERT INTO words VALUES (1)");
-        }
-        database = open(address().replace("/" + name, "/" + other), "", LIMITS);
-
-        assertThatCode(() -> assertSlicesCoverEachRowOnce("words", 1)).doesNotThrowAnyException();
     }
-
-    @Test
-    @KnownBug("a long statement is cut off as silent if its pooler has no further connection to spare")
-    void aLongStatementInAFullPoolIsWaitedFor() throws Exception {
-        try (var pool =
-                new Relay(server.port, (number, bytes) -> number > 0 && bytes.contains("SELECT") ? "" : bytes)) {
-            var url = DatabaseUrl.parse("postgresql://postgres@127.0.0.1:" + pool.port() + "/postgres?sslmode=disable");
-            var connection = new ServerConnection(url, Map.of(), IMPATIENT);
-
-            assertThatCode(() ->
-                            connection.transaction(Duration.ofMinutes(5), sql -> sql.values("SELECT pg_sleep(120)")))
-                    .doesNotThrowAnyException();
-            connection.close();
-        } finally {
-            admin.execute(
-                    "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE query = 'SELECT pg_sleep(120)'");
-        }
-    }
-}

@@ -43,6 +43,22 @@ class UnusualTablesTest extends OnNotes {
         assertThat(admin.rows("TABLE own.days")).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"SQL_ASCII", "LATIN1"})
+    void anyNameCanBeReadAndDeletedFrom(String encoding) throws Exception {
+        String other = name + "_names";
+        admin.execute("CREATE DATABASE " + other + " TEMPLATE template0 ENCODING " + encoding);
+        database = open(address().replace("/" + name, "/" + other), "", LIMITS);
+        try (Connection connection = server.admin(other)) {
+            var owner = new Sql(connection);
+            owner.execute("CREATE TABLE été (clé int PRIMARY KEY); INSERT INTO été SELECT generate_series(1, 5)");
+            Path file = Files.writeString(root.resolve("names.sql"), deleteScript(assertSlicesCoverEachRowOnce("été", 5)));
+
+            Result.of(server.psql(other, file)).expect(0);
+            assertThat(owner.rows("TABLE été")).isEmpty();
+        }
+    }
+
     @Test
     void anyKeyCanBeABound() throws Exception {
         String other = name + "_ascii";
