@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import shardproof.scan.RowScanner;
 import shardproof.workstore.Ref;
 import shardproof.workstore.Scratch;
@@ -16,6 +17,11 @@ public record SourceKeys(List<Ref> runs, long rows) {
 
     public SourceKeys {
         runs = List.copyOf(runs);
+    }
+
+    /** A key that both have counts twice. */
+    public SourceKeys plus(SourceKeys other) {
+        return new SourceKeys(Stream.concat(runs.stream(), other.runs.stream()).toList(), rows + other.rows);
     }
 
     /** Leads that ask for every row with one of these keys. */

@@ -1,6 +1,5 @@
 package shardproof.worker;
 
-import java.util.function.IntFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import shardproof.common.Json;
 import shardproof.input.InputException;
@@ -110,7 +110,8 @@ final class DatabaseRunner {
     /** A verdict rests on a table that is the source, so that may lack no write. Beside an export, the script finds any. */
     private static Result onServer(DatabaseTask.OnServer<?> any, TaskContext context) throws IOException {
         try (var database = connectionsTo(any.database()).get()) {
-            IntFunction<Database> of = shard -> context.job.sources().get(shard).readsDatabase() ? database.caughtUp() : database;
+            IntFunction<Database> of =
+                    shard -> context.job.sources().get(shard).readsDatabase() ? database.caughtUp() : database;
             return switch (any) {
                 case DatabaseTask.CountTable task -> count(of.apply(task.shard()), task, context.job);
                 case DatabaseTask.CutTable task ->

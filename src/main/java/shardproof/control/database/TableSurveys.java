@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Json;
@@ -30,8 +31,10 @@ import shardproof.ledger.JobState;
 import shardproof.ledger.KeptResult;
 import shardproof.ledger.TaskCommand;
 import shardproof.reconcile.Digest;
+import shardproof.reconcile.SourceKeys;
 import shardproof.rules.DatabaseRule;
 import shardproof.rules.ShardState;
+import shardproof.rules.custody.TableKeys;
 import shardproof.task.DatabaseResult;
 import shardproof.task.DatabaseTask;
 import shardproof.task.ListingResult;
@@ -91,6 +94,15 @@ public final class TableSurveys {
     /** Outside a run. No slice of an interrupted survey is taken over. */
     public CompletableFuture<?> afresh(List<Integer> shards) {
         return forRun(tablesOf(shards), session.environment.randomId(), (_, refusal) -> TableRead.require(refusal));
+    }
+
+    /** The released keys of each table that has not been seen to be empty or gone. */
+    public static Stream<SourceKeys> neededKeys(Session session) {
+        return session.ledger.results(session.job.name()).values().stream()
+                .filter(kept -> kept.result() instanceof DatabaseResult.Surveyed survey
+                        && !Digest.EMPTY.equals(survey.rows())
+                        && (survey.refusal() == null || survey.refusal().code() != Code.SOURCE_ABSENT))
+                .flatMap(kept -> TableKeys.of(session.state().custody(), kept.owner()).stream());
     }
 
     /** Whether a read has failed because of the table itself, and not because of its server. */

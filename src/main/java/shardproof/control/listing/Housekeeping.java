@@ -14,6 +14,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import shardproof.control.database.TableSurveys;
 import shardproof.control.runtime.Futures;
 import shardproof.control.scans.ListingSnapshot;
 import shardproof.control.service.EvidenceRemoval;
@@ -143,7 +144,7 @@ public final class Housekeeping {
                         session.ledger.results(job).values().stream()
                                 .map(KeptResult::result)
                                 .flatMap(Result::objects),
-                        ProofRule.keptKeys(session.state().custody())
+                        Stream.concat(ProofRule.keptKeys(session.state().custody()), TableSurveys.neededKeys(session))
                                 .flatMap(keys -> keys.runs().stream())
                                 .map(Ref::sha256))
                 .toList();

@@ -17,10 +17,12 @@ import shardproof.control.scans.ScanStage;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Digest;
 import shardproof.rules.TopUp;
+import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.SurplusRule;
+import shardproof.rules.custody.TableKeys;
 import shardproof.rules.custody.TopUpRule;
 import shardproof.task.CompareResult;
 import shardproof.task.ErasureTask;
@@ -32,7 +34,7 @@ import shardproof.task.TenantSums;
 
 /**
  * Finds a top-up's base by reading, where no digest adds up with the later rows to the archive's. That is so if the owed rows were
- * hashed under other columns, or if an acceptance has taken some of the later rows in.
+ * hashed under other columns, if an acceptance has taken some of the later rows in, or if those include the rest of a table's slice.
  *
  * <p>The archive's rows with the later keys must be just the later rows. All its other rows, with some pick of the later ones,
  * must give a record's digest. The archive then holds that whole record, and no row that is in neither.
@@ -47,8 +49,14 @@ public final class BaseSearch {
     private final List<Provable> records;
     private final Map<ProofTask.Pick, CompletableFuture<ProofSums>> sums = new HashMap<>();
 
-    /** {@code overlap} picks the later rows that the record may have too. */
-    private record Attempt(Provable record, ProofTask.Pick rest, ProofTask.@Nullable Pick overlap) {}
+    /**
+     * {@code rest} picks the rows without a later key.
+     *
+     * @param parts must add up to the record
+     * @param strays must pick no row, if the parts do not include {@code rest}
+     */
+    private record Attempt(
+            Provable record, ProofTask.Pick rest, List<ProofTask.Pick> parts, ProofTask.@Nullable Pick strays) {}
 
     public BaseSearch(
             ScanStage sides, ScanStage.Archive archive, OpenErasures erasures, int shard, CompareResult.Later later) {
@@ -135,9 +143,12 @@ public final class BaseSearch {
                                     var others = new ProofTask.Pick(
                                             reading, null, new ProofTask.Keys(later.keys(), true), erased);
                                     return requireNonNull(record.digest()).count() == rest.count()
-                                            ? Stream.of(new Attempt(record, others, null))
-                                            : overlaps(record, others)
-                                                    .map(overlap -> new Attempt(record, others, overlap));
+                                            ? Stream.of(new Attempt(record, others, List.of(others), null))
+                                            : Stream.concat(
+                                                    overlaps(record, others)
+                                                            .map(overlap -> new Attempt(
+                                                                    record, others, List.of(others, overlap), null)),
+                                                    byTableKeys(record, others).stream());
                                 }));
     }
 
@@ -155,16 +166,43 @@ public final class BaseSearch {
                 ? !ProofRule.gives(record, job.terms(), job.context().hashKey(), rows)
                 : shared > 0
                         && shared <= later.rows().count()
-                        && (TopUpRule.mayBeAccepted(record) || (earlier != null && earlier.holds() != null));
+                        && (TopUpRule.mayBeAccepted(record)
+                                || (earlier != null && earlier.holds() != null)
+                                || hasReleasedTable());
+    }
+
+    private boolean hasReleasedTable() {
+        return job.shard(shard).releases().stream()
+                .anyMatch(release -> !release.tables().isEmpty());
+    }
+
+    /** The rows with a released key are the record's, so no erased one is back, and each other row has a later key. */
+    private Optional<Attempt> byTableKeys(Provable record, ProofTask.Pick rest) {
+        return TableKeys.of(job.custody(), shard)
+                .map(released -> new Attempt(
+                        record,
+                        rest,
+                        List.of(new ProofTask.Pick(
+                                rest.reading(), null, new ProofTask.Keys(released, false), rest.erased())),
+                        new ProofTask.Pick(
+                                rest.reading(),
+                                null,
+                                new ProofTask.Keys(released.plus(later.keys()), true),
+                                List.of())));
     }
 
     /** All later rows, those in the record's last files, or those that an earlier top-up has compared. */
     private Stream<ProofTask.Pick> overlaps(Provable record, ProofTask.Pick rest) {
         var own = new ProofTask.Keys(later.keys(), false);
+        var all = new ProofTask.Pick(rest.reading(), null, own, rest.erased());
+        Custody custody = job.custody();
+        if (hasReleasedTable() && custody.lineage(custody.open(shard)).stream().noneMatch(TopUpRule::mayBeAccepted)) {
+            // The table may still have an erased row, whose return to the archive any other pick would take for a late
+            // row.
+            return Stream.of(all);
+        }
         return Stream.concat(
-                Stream.of(
-                        new ProofTask.Pick(rest.reading(), null, own, rest.erased()),
-                        new ProofTask.Pick(rest.reading(), files.earlierPaths(record), own, rest.erased())),
+                Stream.of(all, new ProofTask.Pick(rest.reading(), files.earlierPaths(record), own, rest.erased())),
                 files.keysFor(records.getFirst()).stream()
                         .filter(ProofTask.Keys::others)
                         .map(keys -> new ProofTask.Pick(
@@ -182,11 +220,14 @@ public final class BaseSearch {
 
     /** Under other settings than their own, files may give no rows at all, so the rest is counted too. */
     private CompletableFuture<Boolean> fits(Attempt attempt, long otherRows) {
-        ProofTask.Pick overlap = attempt.overlap();
+        ProofTask.Pick strays = attempt.strays();
         return sum(attempt.rest())
-                .thenCombine(overlap == null ? completedFuture(ProofSums.NONE) : sum(overlap), (rest, shared) -> {
-                    ProofSums both = ProofSums.of(List.of(rest, shared));
-                    return rest.storedIn(shard) == otherRows
+                .thenCombine(
+                        strays == null ? completedFuture(ProofSums.NONE) : sum(strays),
+                        (rest, outside) -> rest.storedIn(shard) == otherRows && outside.storedIn(shard) == 0)
+                .thenCombine(Futures.each(attempt.parts(), this::sum), (covered, parts) -> {
+                    ProofSums both = ProofSums.of(parts);
+                    return covered
                             && both.give(shard, requireNonNull(attempt.record().digest()))
                             && erasures.allow(
                                     attempt.record(),

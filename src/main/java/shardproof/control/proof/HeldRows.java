@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import shardproof.control.scans.ScanStage;
 import shardproof.ledger.JobState;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.Provable;
 import shardproof.task.ProofTask;
@@ -14,7 +15,7 @@ import shardproof.task.ProofTask;
 public final class HeldRows {
     private HeldRows() {}
 
-    /** Whether some of the shard's archived rows, read as the scans read them, add up to one of these records. */
+    /** Whether some of the shard's archived rows, read as the scans read them, add up to one of these records, or to a verdict that held it. */
     public static CompletableFuture<Boolean> any(
             ScanStage sides, ScanStage.Archive archive, int shard, List<Provable> records) {
         JobState job = sides.listing().state();
@@ -23,7 +24,11 @@ public final class HeldRows {
                 new Readings(job.job()).scanned(job.terms(), job.context().hashKey());
         Prover prover = new Prover(
                         custody.open(shard).stream().map(custody::lineage).toList(), OpenErasures.NONE)
-                .accepting(records::contains);
+                .accepting(found -> records.contains(found)
+                        || (found instanceof Heir verdict
+                                && verdict.basis() != null
+                                && verdict.remainder() == null
+                                && records.stream().map(Provable::id).anyMatch(verdict.of()::contains)));
         return prover.byReading(
                         ScannedFiles.ofArchive(sides, archive), Prover.Picks.BOTH, _ -> List.of(reading), Map.of())
                 .thenApply(read -> !prover.proofs().isEmpty());

@@ -4,11 +4,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.Job;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Provable;
+import shardproof.rules.custody.TableKeys;
 import shardproof.task.ProofSums;
 import shardproof.task.ProofTask;
 
@@ -43,11 +45,15 @@ interface SearchedFiles {
     static List<ProofTask.Keys> keysIn(Custody custody, Provable record, @Nullable String keeper) {
         return custody.provable(record.id()) == null
                 ? List.of()
-                : ProofRule.withKeysToTry(custody.lineage(record)).stream()
-                        .map(basis -> new ProofTask.Keys(
-                                Objects.requireNonNull(basis.keys()),
-                                basis.source().topUp() != null,
-                                keeper))
+                : Stream.concat(
+                                ProofRule.withKeysToTry(custody.lineage(record)).stream()
+                                        .map(basis -> new ProofTask.Keys(
+                                                Objects.requireNonNull(basis.keys()),
+                                                basis.source().topUp() != null,
+                                                keeper)),
+                                TableKeys.of(custody, record.shard()).stream()
+                                        .map(keys -> new ProofTask.Keys(keys, false, keeper)))
+                        .distinct()
                         .toList();
     }
 

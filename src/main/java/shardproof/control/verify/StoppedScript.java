@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import shardproof.control.database.Licenses;
 import shardproof.control.proof.HeldRows;
 import shardproof.control.scans.ScanStage;
@@ -14,7 +15,9 @@ import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;
 import shardproof.rules.Release;
 import shardproof.rules.TopUp;
-import shardproof.rules.custody.Provable;
+import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.TopUpRule;
 
 /**
@@ -24,7 +27,7 @@ import shardproof.rules.custody.TopUpRule;
 final class StoppedScript {
     private StoppedScript() {}
 
-    /** Empty unless the table holds exactly those rows, and the last slices of its release. */
+    /** Empty unless the table holds exactly those rows, and the last slices of its release. Erased rows may be left in the table. */
     static CompletableFuture<Optional<TopUp>> topUp(
             ScanStage sides, ScanStage.Archive archive, TopUpRule rule, ShardComparison found) {
         Session session = sides.session();
@@ -35,13 +38,34 @@ final class StoppedScript {
             return completedFuture(Optional.empty());
         }
         Comparison compared = found.facts().comparison();
-        Digest others = compared.archive().minus(last.source().shardRows());
-        List<Provable> bases = others.count() > 0 ? rule.bases(shard, compared.archive(), others) : List.of();
-        return session.offLoop(() -> !bases.isEmpty()
-                        && Licenses.of(job, shard, session.environment.evidence())
-                                .mayHaveLeft(last.source(), compared.source().minus(others)))
-                .thenCompose(fits -> fits ? HeldRows.any(sides, archive, shard, bases) : completedFuture(false))
-                .thenApply(proved ->
-                        proved ? Optional.of(new TopUp(last.source().shardRows(), others)) : Optional.empty());
+        Custody custody = job.custody();
+        List<Digest> owed = Stream.ofNullable(custody.recorded(shard, Obligation.Kind.RELEASE, last.certificate()))
+                .flatMap(release -> ProofRule.ownLine(custody, release).stream())
+                .flatMap(record -> Stream.ofNullable(record.digest()))
+                .distinct()
+                .toList();
+        List<TopUp> possible = owed.stream()
+                .map(base -> new TopUp(base, compared.archive().minus(base)))
+                .filter(parts -> parts.later().count() > 0
+                        && !rule.bases(shard, compared.archive(), parts.later()).isEmpty())
+                .toList();
+        return session.offLoop(() -> {
+                    Licenses licenses = Licenses.of(job, shard, session.environment.evidence());
+                    return possible.stream()
+                            .filter(parts -> licenses.mayHaveLeft(
+                                    last.source(), compared.source().minus(parts.later())))
+                            .findFirst();
+                })
+                .thenCompose(fit -> fit.isEmpty()
+                        ? completedFuture(fit)
+                        : HeldRows.any(
+                                        sides,
+                                        archive,
+                                        shard,
+                                        rule.bases(
+                                                shard,
+                                                compared.archive(),
+                                                fit.get().later()))
+                                .thenApply(proved -> fit.filter(_ -> proved)));
     }
 }

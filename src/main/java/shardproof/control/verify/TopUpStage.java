@@ -164,11 +164,11 @@ final class TopUpStage {
                         .orElseGet(() -> upon.apply(remainders)));
     }
 
-    /** The keys of these later rows are not known, so all of the shard's are joined. */
+    /** The keys of these later rows are known only among those of their slices, so all of the shard's are joined. */
     private CompletableFuture<Candidate> besideStoppedScript(Candidate bySlices) {
         ShardComparison found = bySlices.found();
         return StoppedScript.topUp(sides, stage.archive().join(), rule, found)
-                .thenApply(topUp -> topUp.map(parts -> new Candidate(found, CompareResult.Later.NONE, parts, false))
+                .thenApply(topUp -> topUp.map(parts -> new Candidate(found, bySlices.later(), parts, false))
                         .orElse(bySlices));
     }
 

@@ -1,9 +1,8 @@
 package shardproof.input.database;
 
-import java.sql.SQLException;
-import shardproof.job.Engine;
 import com.google.common.collect.Streams;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -19,6 +18,7 @@ import shardproof.format.FileFault;
 import shardproof.input.InputException;
 import shardproof.input.database.ServerConnection.Step;
 import shardproof.job.DatabaseUrl;
+import shardproof.job.Engine;
 import shardproof.job.SourceDatabase;
 
 /**
@@ -115,7 +115,8 @@ public final class Database implements AutoCloseable {
         return locked(
                         table,
                         sql -> dialect.position(sql).readOnly()
-                                ? Optional.of("the server is read-only, so it may be a replica that lacks some writes. Name the primary.")
+                                ? Optional.of(
+                                        "the server is read-only, so it may be a replica that lacks some writes. Name the primary.")
                                 : Optional.ofNullable(dialect.whyMayLag(sql, table)))
                 .map(reason -> unsupported(reason + script))
                 .orElse(null);
@@ -217,7 +218,8 @@ public final class Database implements AutoCloseable {
     SliceSum read(RowSelection selection, KeySlice slice, List<Dialect.ComputedField> computed, Dialect.RecordSink sink)
             throws IOException, FileFault {
         try {
-            return find(selection.table(), dialect.where(selection, slice), computed, sink).finish(slice);
+            return find(selection.table(), dialect.where(selection, slice), computed, sink)
+                    .finish(slice);
         } catch (OutOfMemoryError e) {
             refuseHugeRow(selection, slice);
             throw e;
@@ -254,7 +256,8 @@ public final class Database implements AutoCloseable {
     }
 
     /** The sink gets each row once, even if the statement has to be repeated. */
-    SliceChecksum find(DatabaseTable table, String condition, List<Dialect.ComputedField> computed, Dialect.RecordSink sink)
+    SliceChecksum find(
+            DatabaseTable table, String condition, List<Dialect.ComputedField> computed, Dialect.RecordSink sink)
             throws InputException, FileFault {
         var checksum = new SliceChecksum();
         return locked(table, sql -> {
@@ -312,7 +315,8 @@ public final class Database implements AutoCloseable {
             throw new InputException(
                     Code.STORE_UNAVAILABLE,
                     url.place() + ": the server is a standby, and has replayed no commit of the last "
-                            + limits.lockTimeout().toSeconds() + " s, so it may lack some writes. Let it catch up, or name the primary."
+                            + limits.lockTimeout().toSeconds()
+                            + " s, so it may lack some writes. Let it catch up, or name the primary."
                             + " If that is idle, keep psql running there with: SELECT txid_current() \\watch 1");
         }
         return sql.requiring(PostgresDialect.required(replay.condition()));

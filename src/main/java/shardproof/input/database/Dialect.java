@@ -96,6 +96,8 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
     /** What a failure means, by its SQLSTATE or number. Only one that is known to pass with time is an outage. */
     abstract Code classify(SQLException failure, boolean hasPassword);
 
+    abstract boolean isLockTimeout(SQLException failure);
+
     /** The table, with its alias. */
     abstract String from(DatabaseTable table);
 

@@ -342,6 +342,11 @@ final class MysqlDialect extends Dialect {
     }
 
     @Override
+    boolean isLockTimeout(SQLException failure) {
+        return failure.getErrorCode() == 1205;
+    }
+
+    @Override
     String from(DatabaseTable table) {
         return name(table.schema(), table.name()) + " AS t FORCE INDEX (PRIMARY)";
     }

@@ -149,7 +149,8 @@ final class PostgresDialect extends Dialect {
 
     /** Raises the error of {@link #isServer} on a server for which this condition does not hold. */
     static String required(String condition) {
-        return "(SELECT CASE WHEN " + condition + " THEN TRUE ELSE pg_catalog.current_setting('another server') IS NULL END)";
+        return "(SELECT CASE WHEN " + condition
+                + " THEN TRUE ELSE pg_catalog.current_setting('another server') IS NULL END)";
     }
 
     @Override
@@ -238,6 +239,11 @@ final class PostgresDialect extends Dialect {
                         ? Code.VALUE_INVALID
                         : OUTAGES.matcher(state).matches() ? Code.STORE_UNAVAILABLE : Code.FILE_UNREADABLE;
         };
+    }
+
+    @Override
+    boolean isLockTimeout(SQLException failure) {
+        return "55P03".equals(failure.getSQLState());
     }
 
     @Override

@@ -1,8 +1,8 @@
 package shardproof.input.database;
 
-import java.net.SocketTimeoutException;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.net.SocketTimeoutException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.format.FileFault;
 import shardproof.input.InputException;
 import shardproof.job.DatabaseUrl;
@@ -18,7 +19,7 @@ import shardproof.job.DatabaseUrl;
 /** One connection to a server, which is opened when it is needed and dropped after any failure. One thread uses it at a time. */
 final class ServerConnection {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
-    
+
     private static final Duration LEASE_CHECK = Duration.ofMillis(100);
     private static final int MAX_PROBES = 8;
     private static final int PATIENCE_GROWTH = 8;
@@ -202,7 +203,8 @@ final class ServerConnection {
     private InputException silence() {
         return new InputException(
                 Code.STORE_UNAVAILABLE,
-                url.place() + ": the connection has been silent for " + limits.serverSilence().toSeconds()
+                url.place() + ": the connection has been silent for "
+                        + limits.serverSilence().toSeconds()
                         + " s, and the server is not seen to work on its statement. If a pooler stands between, it must have room for the job's connections");
     }
 
@@ -225,6 +227,8 @@ final class ServerConnection {
                 ? " (" + FileFault.quote(url.user()) + " needs SELECT on the whole table, and its password in the file"
                         + " that " + url.engine().passwordVariable + " names)"
                 : "";
-        return new InputException(code, url.place() + ": " + cause + advice);
+        // Only a fault within the database has a path. It says nothing of the server's other tables.
+        return new InputException(new Refusal(
+                code, url.place() + ": " + cause + advice, dialect.isLockTimeout(failure) ? url.place() : null));
     }
 }

@@ -35,7 +35,8 @@ final class SliceChecksum {
 
     private static void requireSame(boolean same) throws InputException {
         if (!same) {
-            throw new InputException(Code.STORE_UNAVAILABLE, "a read of the table was cut off, and then began with other rows");
+            throw new InputException(
+                    Code.STORE_UNAVAILABLE, "a read of the table was cut off, and then began with other rows");
         }
     }
 

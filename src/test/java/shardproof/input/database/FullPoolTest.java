@@ -39,10 +39,12 @@ class FullPoolTest extends OnDatabase {
         try (Relay pool = poolThatLoses((_, _) -> hangs.get())) {
             var connection = new ServerConnection(DatabaseUrl.parse(urlOf(pool)), Map.of(), IMPATIENT);
 
-            assertThat(assertRefused(Code.STORE_UNAVAILABLE, () -> connection.transaction(Duration.ofDays(1), sql -> {
-                        hangs.set(true);
-                        return sql.values("SELECT 1");
-                    })))
+            assertThat(assertRefused(
+                            Code.STORE_UNAVAILABLE,
+                            () -> connection.transaction(Duration.ofDays(1), sql -> {
+                                hangs.set(true);
+                                return sql.values("SELECT 1");
+                            })))
                     .contains("silent");
         }
     }
@@ -57,7 +59,9 @@ class FullPoolTest extends OnDatabase {
         var rows = new AtomicInteger();
         Dialect.RecordSink sink = _ -> {
             if (rows.incrementAndGet() == 1) {
-                assertThat(inBackground(() -> admin.connection().createStatement().execute(meanwhile))).succeedsWithin(Duration.ofMinutes(1));
+                assertThat(inBackground(
+                                () -> admin.connection().createStatement().execute(meanwhile)))
+                        .succeedsWithin(Duration.ofMinutes(1));
             }
         };
         try (Relay pool = poolThatLoses((number, bytes) -> number == 0 && passed.addAndGet(bytes.length()) > 500_000);
@@ -67,7 +71,8 @@ class FullPoolTest extends OnDatabase {
                         .isEqualTo(database.checksum(selection, KeySlice.ALL));
                 assertThat(rows).hasValue(1000);
             } else {
-                assertThat(assertRefused(Code.STORE_UNAVAILABLE, () -> pooled.read(selection, KeySlice.ALL, List.of(), sink)))
+                assertThat(assertRefused(
+                                Code.STORE_UNAVAILABLE, () -> pooled.read(selection, KeySlice.ALL, List.of(), sink)))
                         .contains("other rows");
             }
         }

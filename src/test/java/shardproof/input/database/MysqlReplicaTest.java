@@ -52,7 +52,8 @@ class MysqlReplicaTest extends OnDatabase {
                             : "CHANGE MASTER 'second' TO " + source.replace("@", "MASTER"));
             assertThat(refusal().reason()).as("it was given a channel").contains("replicates from");
 
-            assertThat(assertRefused(Code.DATABASE_UNSUPPORTED, () -> database.requireNoUnseenLag(database.inspect("notes"))))
+            assertThat(assertRefused(
+                            Code.DATABASE_UNSUPPORTED, () -> database.requireNoUnseenLag(database.inspect("notes"))))
                     .contains("replicates from");
 
             database.close();

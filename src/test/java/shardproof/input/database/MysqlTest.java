@@ -1,7 +1,5 @@
 package shardproof.input.database;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -13,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.cli.Result;
 import shardproof.common.Code;
 import shardproof.input.database.DatabaseServer.Product;
@@ -163,9 +163,9 @@ class MysqlTest extends DatabaseContract {
     @ValueSource(strings = {"a", "2024-01-31"})
     void jsonWithALongNumberAndManyStringsIsReadInTime(String text) throws Exception {
         assumeTrue(product == Product.MYSQL);
-        admin.execute(
-                "CREATE TABLE docs (id int PRIMARY KEY, doc json); INSERT INTO docs VALUES"
-                        + " (1, JSON_ARRAY(1.00000000000000000001, CAST(CONCAT('[', REPEAT('\"" + text + "\",', 500000), '0]') AS JSON)))");
+        admin.execute("CREATE TABLE docs (id int PRIMARY KEY, doc json); INSERT INTO docs VALUES"
+                + " (1, JSON_ARRAY(1.00000000000000000001, CAST(CONCAT('[', REPEAT('\"" + text
+                + "\",', 500000), '0]') AS JSON)))");
         database.close();
         database = open(
                 url("reader", "127.0.0.1", "?sslmode=require"),

@@ -62,10 +62,14 @@ class ReplicaSourceTest extends OnNotes {
             database = open(urlOf(current.port), "", LIMITS).caughtUp();
             var selection = new RowSelection(database.inspect("notes"), null);
             String origin = database.origin(selection.table());
-            assertThat(database.at(origin).checksum(selection, KeySlice.ALL).rows()).isEqualTo(250);
+            assertThat(database.at(origin).checksum(selection, KeySlice.ALL).rows())
+                    .isEqualTo(250);
 
-            try (Database other = open(urlOf(lagging.port), "", new ReadLimits(Duration.ofSeconds(1), LIMITS.statementTimeout()))) {
-                assertRefused(Code.STORE_UNAVAILABLE, () -> other.caughtUp().at(origin).checksum(selection, KeySlice.ALL));
+            try (Database other =
+                    open(urlOf(lagging.port), "", new ReadLimits(Duration.ofSeconds(1), LIMITS.statementTimeout()))) {
+                assertRefused(
+                        Code.STORE_UNAVAILABLE,
+                        () -> other.caughtUp().at(origin).checksum(selection, KeySlice.ALL));
             }
         }
     }

@@ -1,6 +1,7 @@
 package shardproof.input.database;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.MoreFiles;
@@ -161,6 +162,7 @@ class StoppedScriptTest extends OnNotes {
 
     @Test
     void aDeletedRowIsPutBack() throws Exception {
+        assumeFalse(direct);
         admin.execute("DELETE FROM notes WHERE id = 300");
         assertAdvised();
 
@@ -172,12 +174,16 @@ class StoppedScriptTest extends OnNotes {
     }
 
     @Test
-    void withoutTheWorkStoreTheSavedScriptFinishes() throws Exception {
+    void theDeletionIsFinishedWithoutTheWorkStore() throws Exception {
         MoreFiles.deleteDirectoryContents(root.resolve("state/work"), RecursiveDeleteOption.ALLOW_INSECURE);
-        assertAdvised();
-
-        run("audit", jobFile).expect(0);
-        Files.move(script.resolveSibling("shard-0.sql.stale"), script);
+        if (direct) {
+            certify();
+            release(0, "--sql=delete");
+        } else {
+            assertAdvised();
+            run("audit", jobFile).expect(0);
+            Files.move(script.resolveSibling("shard-0.sql.stale"), script);
+        }
         runScript(0);
         assertFinished();
     }

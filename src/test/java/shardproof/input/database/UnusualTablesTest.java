@@ -52,7 +52,8 @@ class UnusualTablesTest extends OnNotes {
         try (Connection connection = server.admin(other)) {
             var owner = new Sql(connection);
             owner.execute("CREATE TABLE été (clé int PRIMARY KEY); INSERT INTO été SELECT generate_series(1, 5)");
-            Path file = Files.writeString(root.resolve("names.sql"), deleteScript(assertSlicesCoverEachRowOnce("été", 5)));
+            Path file =
+                    Files.writeString(root.resolve("names.sql"), deleteScript(assertSlicesCoverEachRowOnce("été", 5)));
 
             Result.of(server.psql(other, file)).expect(0);
             assertThat(owner.rows("TABLE été")).isEmpty();

@@ -1,0 +1,154 @@
+package shardproof.input.database;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.oracle.DuckDb;
+
+/** The table and the archive both move on between a release and its script. */
+class ChangedTableTest extends OnNotes {
+    private int lateId = 301;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "delete",
+                "delete late",
+                "delete release late release erase",
+                "delete late compact",
+                "delete late verify compact",
+                "erase late",
+                "erase late compact",
+                "erase eraseInTable late",
+                "late compact",
+                "late verify compact late",
+                "late release late compact",
+                "late release delete late compact"
+            })
+    void theRestGoesOnceAllOfItIsArchived(String steps) throws Exception {
+        play("release " + steps + " release");
+
+        runScript(0);
+        assertThat(rowsLeft()).isZero();
+        run("verify", jobFile).expect(0);
+        run("audit", jobFile).expect(0);
+        rewriteArchive("FROM old WHERE id <> 300");
+        run("audit", jobFile).expect(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "delete edit",
+                "delete edit editArchived",
+                "delete unarchived",
+                "delete stray",
+                "delete lose late",
+                "delete late stray compact",
+                "delete late double compact",
+                "delete late edit editArchived",
+                "erase late stray",
+                "erase late delete lose",
+                "erase delete bringBack",
+                "late verify delete lose late compact"
+            })
+    void nothingPassesBesideALostAlteredOrSurplusRow(String steps) throws Exception {
+        play("release " + steps);
+
+        assertThat(run("verify", jobFile).exitCode()).isIn(1, 3);
+        release(1, "--sql=delete");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"lose accept late", "lose accept eraseInTable", "late lose accept late compact"})
+    void theLastCopyOfAnAcceptedLossStays(String steps) throws Exception {
+        play("release " + steps);
+
+        run("verify", jobFile);
+        run("certificate", jobFile, "--shards=0", "--out", script.getParent());
+        release(1, "--sql=delete");
+    }
+
+    @Test
+    void theRestOfAnExportedTableIsExportedAgain() throws Exception {
+        describeSource("path: 'source/shard=0/'");
+        certify();
+        release(0, "--sql=delete");
+        admin.execute("DELETE FROM notes WHERE id = 300");
+        assertThat(refusal("--sql=delete")).isEqualTo("database-differs");
+
+        Path export = root.resolve("source/shard=0/first.parquet");
+        write("FROM " + DuckDb.quote(root.resolve("archive/first.parquet")) + " WHERE id <> 300", export);
+        certify();
+        admin.execute("UPDATE notes SET body = 'edited' WHERE id = 302");
+        assertThat(refusal("--sql=delete")).isEqualTo("database-differs");
+        admin.execute("UPDATE notes SET body = 'note 302' WHERE id = 302");
+        release(0, "--sql=delete");
+
+        runScript(0);
+        assertThat(rowsLeft()).isZero();
+        run("audit", jobFile).expect(0);
+    }
+
+    private void play(String steps) throws Exception {
+        describeSource("");
+        for (String step : steps.split(" ", -1)) {
+            switch (step) {
+                case "verify" -> run("verify", jobFile).expect(0);
+                case "release" -> {
+                    certify();
+                    release(0, "--sql=delete");
+                    run("verify", jobFile).expect(0);
+                }
+                case "late" -> {
+                    addRows("late" + lateId, "generate_series(%1$s, %1$s)".formatted(lateId));
+                    lateId += 2;
+                }
+                case "delete" -> admin.execute("DELETE FROM notes WHERE id = 300");
+                case "edit" -> admin.execute("UPDATE notes SET body = 'edited' WHERE id = 302");
+                case "unarchived" -> admin.execute("INSERT INTO notes VALUES (1, 'only here')");
+                case "eraseInTable" -> admin.execute("DELETE FROM notes WHERE id = 4");
+                case "compact" -> rewriteArchive("FROM old");
+                case "lose" -> rewriteArchive("FROM old WHERE id <> 300");
+                case "editArchived" -> rewriteArchive("SELECT id, if(id = 302, 'edited', body) AS body FROM old");
+                case "stray" -> archiveAlone(7);
+                case "double" -> archiveAlone(300);
+                case "bringBack" -> archiveAlone(4);
+                case "accept" ->
+                    run("erase", jobFile, "--gone", "--shards=0", "--reason=lost")
+                            .expect(0);
+                case "erase" -> {
+                    Path match = Files.writeString(root.resolve("left.csv"), "id\n4\n");
+                    run("erase", jobFile, "--match", match, "--reason=left").expect(0);
+                    rewriteArchive("FROM old WHERE id <> 4");
+                    run("audit", jobFile).expect(0);
+                }
+                default -> throw new IllegalArgumentException(step);
+            }
+        }
+    }
+
+    private void archiveAlone(int id) throws Exception {
+        write("SELECT %1$s AS id, 'note %1$s' AS body".formatted(id), root.resolve("archive/alone.parquet"));
+    }
+
+    private void rewriteArchive(String query) throws Exception {
+        Path archive = root.resolve("archive");
+        Path next = Files.createTempFile(root, "compacted", ".parquet");
+        write("WITH old AS (FROM " + DuckDb.quote(archive.resolve("*.parquet")) + ") " + query, next);
+        MoreFiles.deleteDirectoryContents(archive, RecursiveDeleteOption.ALLOW_INSECURE);
+        Files.move(next, archive.resolve(next.getFileName()));
+    }
+
+    private static void write(String query, Path file) throws Exception {
+        try (var duck = new DuckDb(1)) {
+            duck.execute("COPY (" + query + ") TO " + DuckDb.quote(file));
+        }
+    }
+}
