@@ -66,19 +66,12 @@ public record MatchFile(List<String> columns, List<List<String>> lines) {
                         "has %s for %s, and NULL is never selected; remove the line, or put that text in double quotes",
                         text,
                         field.name());
-                return escaped ? unescaped(text) : literal(text, cells);
+                return escaped ? SelectedText.of(Values.fromDisplay(type, text)) : literal(text, cells);
             }
             JobRules.require(!text.isEmpty(), "has no value for %s, and NULL is never selected", field.name());
             String plain = type == ColumnType.INT ? TextFile.plainDigits(text) : text;
             var _ = new Selection.Value(field.name(), plain).encoded(type);
             return plain;
-        }
-
-        private String unescaped(String text) {
-            return Values.literal(type, Values.fromDisplay(type, text))
-                    .orElseThrow(
-                            () -> new BadInputException(
-                                    "names a value that is not UTF-8; select its rows by other columns, or with --gone by --shards"));
         }
 
         /** Python writes a lone NULL as a quoted empty text, and some spreadsheets write an empty row so. */

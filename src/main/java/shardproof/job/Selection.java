@@ -17,7 +17,6 @@ import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.row.Encoding;
 import shardproof.row.InvalidValueException;
-import shardproof.row.Values;
 
 /**
  * Which rows an operator will delete or redact, with all values as text. A row is selected if it equals one whole line, and
@@ -52,7 +51,7 @@ public record Selection(
             }
             JobRules.require(!type.isNested(), "the column '%s' is nested, so erase can only set it to NULL", column);
             try {
-                return Values.parse(type, text);
+                return SelectedText.parse(type, text);
             } catch (InvalidValueException e) {
                 throw new BadInputException(column + ": " + e.getMessage());
             }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.format.FileFault;
 import shardproof.format.RowReader;
 import shardproof.job.RangeBounds;
+import shardproof.job.SelectedText;
 import shardproof.job.Selection;
 import shardproof.job.Selector;
 import shardproof.job.SideSettings;
@@ -24,7 +25,6 @@ import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.row.Encoder;
 import shardproof.row.Encoding;
-import shardproof.row.Values;
 
 /** One erasure's selector, bound to the columns of a reader. */
 final class RowSelector {
@@ -48,7 +48,7 @@ final class RowSelector {
             encoder.clear();
             for (int field = 0; field < matched.length; field++) {
                 ColumnType type = columns.get(matched[field]).type();
-                byte[] value = Values.parse(type, line.get(field));
+                byte[] value = SelectedText.parse(type, line.get(field));
                 values.computeIfAbsent(matched[field], _ -> new TreeSet<>(orderOf(type)))
                         .add(value);
                 encoder.putEncoded(value, 0);

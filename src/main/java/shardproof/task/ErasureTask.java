@@ -3,6 +3,7 @@ package shardproof.task;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import shardproof.manifest.Page;
 import shardproof.reconcile.Digest;
 import shardproof.workstore.Ref;
 
@@ -16,10 +17,13 @@ public sealed interface ErasureTask<R extends Result> extends ProofTask<R> {
     record SumSelected(List<Stored> scans, ProofTask.Pick pick, List<StoredSelector> added)
             implements ErasureTask<SelectedSums>, Kept<SelectedSums> {}
 
-    /** Reads the compared rows of some shards again, and sums them up by tenant. Without {@code keys} it takes them all. */
+    /**
+     * Reads the compared rows of some shards again, and sums the picked ones up by tenant.
+     *
+     * @param byFile whether each file's rows stay apart, which only {@link FitTallies} understands
+     */
     @JsonTypeName("sum-tenants")
-    record SumTenants(
-            List<Stored> scans, ProofTask.Reading reading, ProofTask.@Nullable Keys keys, List<Integer> shards)
+    record SumTenants(List<Stored> scans, ProofTask.Pick pick, List<Integer> shards, boolean byFile)
             implements ErasureTask<TenantSums>, Kept<TenantSums> {}
 
     /** Stores a tally in the evidence and names it, unless it does not add up to {@code rows}. */
@@ -36,7 +40,19 @@ public sealed interface ErasureTask<R extends Result> extends ProofTask<R> {
     record CompareTallies(List<Addends> archive, List<String> tallies, List<String> accepted)
             implements ErasureTask<ClosestTally> {}
 
-    /** Names those of the tallies in which each tenant has its rows of {@code rest}, and either all or none of its {@code later} ones. */
+    /**
+     * Stores and names a tally of a verdict's {@code rows} that is right for all tenants but those {@code accepted}, if the files that
+     * differ from its manifest all lie in their folders.
+     *
+     * @param node lists the archive as the verdict found it
+     * @param now list it as it is
+     * @param kept the rows at the paths that the node lists
+     */
+    @JsonTypeName("infer-tally")
+    record InferTally(String node, List<Page> now, Addends kept, Digest rows, List<String> accepted)
+            implements ErasureTask<Result.Named> {}
+
+    /** Names those of the tallies in which each tenant has its rows of {@code rest}, and its {@code later} ones of some files. */
     @JsonTypeName("fit-tallies")
     record FitTallies(Addends rest, Addends later, List<String> tallies) implements ErasureTask<Result.Named> {}
 

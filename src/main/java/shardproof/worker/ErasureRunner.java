@@ -4,18 +4,25 @@ import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
 import shardproof.format.FileFault;
 import shardproof.job.FileRole;
+import shardproof.job.SelectedText;
+import shardproof.manifest.FileEntry;
+import shardproof.manifest.Page;
 import shardproof.reconcile.DamagedTenant;
 import shardproof.reconcile.Tally;
+import shardproof.reconcile.TenantPieces;
 import shardproof.row.ColumnType;
 import shardproof.row.Values;
 import shardproof.scan.RowBatch;
@@ -47,6 +54,7 @@ record ErasureRunner(TaskContext context, TaskStores stores, InputReader reader)
             }
             case ErasureTask.CompareTallies task -> compare(task);
             case ErasureTask.FitTallies task -> fit(task);
+            case ErasureTask.InferTally task -> infer(task);
         };
     }
 
@@ -85,25 +93,35 @@ record ErasureRunner(TaskContext context, TaskStores stores, InputReader reader)
 
     private TenantSums sum(ErasureTask.SumTenants task) throws IOException {
         Set<Integer> shards = Set.copyOf(task.shards());
-        List<Target> targets = Target.all(context, stores, task.scans(), null).stream()
+        List<Target> candidates = Target.all(context, stores, task.scans(), null).stream()
                 .filter(target ->
                         !Collections.disjoint(shards, target.scanned().record().shards()))
                 .toList();
+        Predicate<StoredFile> picked = new ProofRunner(context, stores, reader)
+                .picked(task.pick(), task.shards(), Lists.transform(candidates, Target::file));
+        List<Target> targets =
+                candidates.stream().filter(target -> picked.test(target.file())).toList();
         var tenants = new TenantDigests(context.job);
-        try (var scanner = new ReadingScanner(context, context.job, task.reading())) {
+        try (var scanner = new ReadingScanner(context, context.job, task.pick().reading())) {
             KeyShares.forEach(
-                    task.keys(),
+                    task.pick().keys(),
                     context,
                     stores,
                     keys -> new SecondRead(context, stores, reader)
                             .read(
                                     targets,
-                                    (_, open, role) -> scanner.scan(
+                                    (target, open, role) -> scanner.scan(
                                             open.apply(role),
                                             role,
                                             (cell, key) ->
                                                     shards.contains(cell / RowBatch.BUCKETS) && keys.wants(cell, key),
-                                            batch -> tenants.add(batch, false))));
+                                            batch -> tenants.add(
+                                                    batch,
+                                                    false,
+                                                    task.byFile()
+                                                            ? TenantPieces.markOf(target.file()
+                                                                    .path())
+                                                            : new byte[0]))));
         }
         return tenants.store(stores.scratch());
     }
@@ -158,22 +176,61 @@ record ErasureRunner(TaskContext context, TaskStores stores, InputReader reader)
                     .find(name)
                     .map(stored -> Tally.open(stored, keyOf(task.rest())))
                     .orElse(null);
-            if (rest != null
-                    && later != null
-                    && owed != null
-                    && owed.differingFrom(rest).stream()
-                            .allMatch(tenant ->
-                                    owed.of(tenant).equals(rest.of(tenant).plus(later.of(tenant))))) {
+            if (rest != null && later != null && owed != null && new TenantPieces(later).makeUp(owed, rest)) {
                 fitting.add(name);
             }
         }
         return new Result.Named(fitting);
     }
 
+    private Result.Named infer(ErasureTask.InferTally task) throws IOException {
+        String column = context.job.shardColumn();
+        List<ByteBuffer> accepted = Lists.transform(
+                task.accepted(), text -> ByteBuffer.wrap(SelectedText.parse(context.job.typeOf(column), text)));
+        Set<ByteBuffer> named = Set.copyOf(accepted);
+        Predicate<FileEntry> mayHaveOthers = entry -> ProofRunner.holdsRows(
+                        entry, List.of(task.kept().shard()))
+                && !(context.layout.classify(entry.file()) instanceof FileRole.Data role
+                        && role.namedValues(column).map(ByteBuffer::wrap).anyMatch(named::contains));
+        Tally tally = tally(task.kept());
+        if (tally == null
+                || !areUnchanged(
+                        new Manifests(context, stores.scratch()).pagesOf(task.node(), true),
+                        task.now(),
+                        mayHaveOthers)) {
+            return new Result.Named(List.of());
+        }
+        tally.add(accepted.getFirst().array(), task.rows().minus(tally.total()));
+        return new Result.Named(List.of(store(tally, task.kept())));
+    }
+
+    /** Whether each chosen file of the {@code earlier} pages is still at its path, with the same bytes. */
+    private boolean areUnchanged(List<Page> earlier, List<Page> now, Predicate<FileEntry> chosen) throws IOException {
+        for (Page page : earlier) {
+            Set<List<?>> missing = contentsOf(page, chosen);
+            for (Page other : now) {
+                if (!missing.isEmpty() && other.span().mayOverlap(page.span())) {
+                    missing.removeAll(contentsOf(other, chosen));
+                }
+            }
+            if (!missing.isEmpty()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private Set<List<?>> contentsOf(Page page, Predicate<FileEntry> chosen) throws IOException {
+        return FileEntry.parsePage(stores.evidence().get(page.sha256())).stream()
+                .filter(chosen)
+                .<List<?>>map(entry -> Arrays.asList(entry.path(), entry.sha256()))
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
     private static Tally accepting(byte[] stored, ErasureTask.CompareTallies task, ColumnType type, Tally now) {
         Tally tally = Tally.open(stored, keyOf(task.archive().getFirst()));
         for (String text : task.accepted()) {
-            byte[] tenant = Values.parse(type, text);
+            byte[] tenant = SelectedText.parse(type, text);
             tally.add(tenant, now.of(tenant).minus(tally.of(tenant)));
         }
         return tally;

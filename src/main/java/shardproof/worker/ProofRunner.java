@@ -232,7 +232,7 @@ record ProofRunner(TaskContext context, TaskStores stores, InputReader reader) {
                 : path;
     }
 
-    private static boolean holdsRows(FileEntry entry, List<Integer> shards) {
+    static boolean holdsRows(FileEntry entry, List<Integer> shards) {
         return entry.rows() > 0 && (entry.shard() == FileEntry.ANY_SHARD || shards.contains(entry.shard()));
     }
 

@@ -1,5 +1,6 @@
 package shardproof.worker;
 
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -33,6 +34,11 @@ final class TenantDigests {
     }
 
     void add(RowBatch batch, boolean subtract) {
+        add(batch, subtract, new byte[0]);
+    }
+
+    /** Appends the {@code mark} to each tenant. */
+    void add(RowBatch batch, boolean subtract, byte[] mark) {
         long[] hashes = batch.hashes();
         for (int first = 0, end; first < batch.size(); first = end) {
             end = batch.endOfRun(keyColumn, first);
@@ -41,7 +47,10 @@ final class TenantDigests {
                 rows = rows.plus(new Digest(1, hashes[2 * row + 1], hashes[2 * row]));
             }
             if (!crowded.contains(batch.ruleShard(first))) {
-                add(batch.ruleShard(first), tenantIn(batch.key(first)), subtract ? Digest.EMPTY.minus(rows) : rows);
+                add(
+                        batch.ruleShard(first),
+                        Bytes.concat(tenantIn(batch.key(first)), mark),
+                        subtract ? Digest.EMPTY.minus(rows) : rows);
             }
         }
     }

@@ -3,8 +3,10 @@ package shardproof.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -84,7 +86,7 @@ class InterruptedActTest extends OnErasures {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRepeatedWithdrawalGetsItsActAndMakesTheRemaindersOfOtherErasures(boolean keyed) throws Exception {
-        ActRecord mistake = overlappedMistake();
+        ActRecord mistake = overlappedMistake(3, 0);
         Request.Withdraw plain = withdrawal(List.of(mistake.id()));
         Request<Reply.Acted> request = keyed ? new Request.Named<>("ticket", plain) : plain;
 
@@ -266,9 +268,8 @@ class InterruptedActTest extends OnErasures {
     }
 
     @Test
-    @KnownBug("a withdrawal that could not read the archive leaves an overlapping erasure without its remainder")
     void anOverlappingErasureIsCarriedOutBeforeTheWithdrawalIsRepeated() throws Exception {
-        ActRecord mistake = overlappedMistake();
+        ActRecord mistake = overlappedMistake(3);
         site.move("archive", "unmounted");
         withdraw(mistake);
         site.move("unmounted", "archive");
@@ -277,10 +278,99 @@ class InterruptedActTest extends OnErasures {
         passes();
     }
 
-    /** A redaction that had begun when its rows' deletion was announced, and whose value has been put back. */
-    private ActRecord overlappedMistake() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeletionExcusesNoValueOfAWithdrawnRedaction(boolean covers) throws Exception {
+        recorded(withdraw(covers ? overlappedMistake(3) : overlappedMistake(3, 0)));
+        passes(3);
+        int redacted = covers ? 3 : 0;
+        if (covers) {
+            recorded(site.call(withdrawal(List.of(
+                    ledger().state("notes").custody().erasures().getFirst().id()))));
+        } else {
+            site.delete(archive(3));
+        }
+
+        site.write(archive(redacted), Lists.transform(Row.all(redacted), row -> row.withBody(null)));
+        assertThat(audit().lastAudit().passed()).isFalse();
+
+        site.write(archive(redacted), Row.all(redacted));
+        passes();
+    }
+
+    @Test
+    @KnownBug(
+            "no digest says what is owed once a deletion has taken some rows of a begun redaction, and that is withdrawn")
+    void aDeletionOfSomeRedactedRowsIsCarriedOutBeforeTheWithdrawal() throws Exception {
+        deleteSomeAndWithdraw();
+
+        passes();
+    }
+
+    @Test
+    void thatShardPassesOnceItIsAccepted() throws Exception {
+        deleteSomeAndWithdraw();
+
+        recorded(ask(null, true, false, 0));
+
+        passes();
+    }
+
+    private void deleteSomeAndWithdraw() throws IOException {
+        ActRecord mistake = overlappedMistake(3, 0);
+        site.delete(archive(3));
+        recorded(withdraw(mistake));
+    }
+
+    @Test
+    void anAuditPassesNothingOnAnErasureThatWasWithdrawnAfterItsReads() throws Exception {
         releaseAll();
-        ActRecord mistake = erase(setting(tenants(3), "body", null));
+        ActRecord mistake = erase(tenants(3));
+        site.delete(archive(3));
+        site.store.once(
+                WatchedStore.Moment.AFTER_READ,
+                "archive/",
+                1,
+                () -> site.store.once(
+                        WatchedStore.Moment.BEFORE_LISTING, "archive/", 2, () -> recorded(withdraw(mistake))));
+
+        assertThat(new Auditor(site).findings()).contains("0 try-again");
+
+        assertThat(damaged()).containsExactly("3 3 0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theValuesOfAnErasureThatTheLedgerHasForgottenAreDeleted(boolean restored) throws Exception {
+        releaseAll();
+        erase(matching("body", "body 0/1", "still open"));
+        var auditor = new Auditor(site);
+        Path bundle = auditor.bundle();
+        site.close();
+        for (Path file : site.filesBelow("state/ledger")) {
+            site.write("backup/" + file.getFileName(), Files.readAllBytes(file));
+        }
+        erase(matching("body", "body 3/1", "forgotten value"));
+        site.close();
+        site.delete("state/ledger");
+        site.move("backup", "state/ledger");
+        assertThat(holding("forgotten value")).hasSize(1);
+
+        if (restored) {
+            auditor.restore(bundle);
+            site.verify();
+        } else {
+            erase(tenants(1));
+        }
+
+        assertThat(holding("forgotten value")).isEmpty();
+        assertThat(holding("still open")).hasSize(1);
+    }
+
+    /** A redaction that had begun when its rows' deletion was announced, and whose value has been put back. */
+    private ActRecord overlappedMistake(Object... redacted) throws IOException {
+        releaseAll();
+        ActRecord mistake = erase(setting(tenants(redacted), "body", null));
         site.write(
                 archive(3),
                 Row.all(3).stream()

@@ -12,7 +12,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.certificate.ActRecord;
 import shardproof.common.Code;
-import shardproof.common.KnownBug;
 import shardproof.reconcile.Verdict;
 
 /** No archive from before an act passes after it, and no sound flow is lost by that. */
@@ -136,7 +135,6 @@ class OutdatedRowsTest extends OnErasures {
     }
 
     @Test
-    @KnownBug("a loss before the first audit can be accepted only for a whole shard")
     void aTenantIsAcceptedWithoutAnEarlierAudit() throws Exception {
         releaseAll();
         site.delete(archive(3));
@@ -413,7 +411,6 @@ class OutdatedRowsTest extends OnErasures {
     }
 
     @Test
-    @KnownBug("a top-up is refused if only one of its tenants was accepted, and that one gets a further late row")
     void aFurtherLateRowOfAnAcceptedTenantIsToppedUp() throws Exception {
         releaseAll();
         passes();

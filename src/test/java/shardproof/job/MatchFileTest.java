@@ -19,7 +19,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.BadInputException;
-import shardproof.common.KnownBug;
 
 /** A CSV file means what it says, or is refused by line and cause. A slash stands for a line's end. */
 class MatchFileTest {
@@ -72,7 +71,6 @@ class MatchFileTest {
             title/"a/b"/"c"d | 4 | quote
             workspace_id/9007199254740992.0 | 2 | rounded
             title/CORP\\x5cxbarnes | 2 | title:escaped
-            title:escaped/caf\\xe9 | 2 | UTF-8
             """)
     void whatCouldMeanTwoThingsIsRefused(String csv, int line, String cause) {
         assertThatThrownBy(() -> read(csv))
@@ -93,7 +91,6 @@ class MatchFileTest {
     }
 
     @Test
-    @KnownBug("a tenant that is not UTF-8 cannot be selected by its name")
     void aValueThatIsNotUtf8MayBeGivenToo() {
         assertThatCode(() -> read("title:escaped/caf\\xe9")).doesNotThrowAnyException();
     }

@@ -7,6 +7,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +25,7 @@ import shardproof.control.erase.AcceptedTenants.Named;
 import shardproof.control.proof.ArchiveProofs;
 import shardproof.control.proof.ErasedRows;
 import shardproof.control.proof.ScannedArchive;
+import shardproof.control.proof.TenantSearch;
 import shardproof.control.runtime.Futures;
 import shardproof.control.scans.ScanStage;
 import shardproof.control.tasks.Session;
@@ -37,6 +39,7 @@ import shardproof.rules.custody.GoneRule;
 import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.OutdatingRule;
 import shardproof.rules.custody.OwedRows;
 import shardproof.rules.custody.ProofRule;
@@ -94,7 +97,35 @@ final class Acceptance {
 
     /** All other tenants stay owed as the closest tally has them. */
     CompletableFuture<Void> ofTenants(List<String> tenants) {
-        doubted.clear();
+        return scanned.session()
+                .offLoop(() -> namedIn(tenants))
+                .thenCompose(this::withInferredTallies)
+                .thenCompose(counted -> new Acceptance(counted, total, moved, List.of()).byTallies(tenants));
+    }
+
+    /** Such a tally is wrong for the named tenants, so the ledger never learns of it. */
+    private CompletableFuture<ScannedArchive> withInferredTallies(Map<String, Named> named) {
+        var search = new TenantSearch(scanned.sides(), scanned.archive());
+        Map<String, String> inferred = new HashMap<>();
+        List<Obligation> uncounted = custody.open().stream()
+                .filter(owed -> named.containsKey(owed.id()) && !custody.isOutdated(owed))
+                .filter(owed -> custody.lineage(owed).stream()
+                        .allMatch(record -> record.remainder() == null && custody.tallyOf(record) == null))
+                .toList();
+        return Futures.each(
+                        uncounted,
+                        owed -> search.inferTally(
+                                        owed,
+                                        requireNonNull(named.get(owed.id())).tenants())
+                                .thenAccept(tally -> tally.ifPresent(name -> inferred.put(owed.rowsId(), name))))
+                .thenApply(done -> new ScannedArchive(
+                        scanned.sides(),
+                        scanned.archive(),
+                        new OpenErasures(scanned.open().all(), custody.counting(inferred)),
+                        scanned.fence()));
+    }
+
+    private CompletableFuture<Void> byTallies(List<String> tenants) {
         return scanned.session()
                 .offLoop(() -> namedIn(tenants))
                 .thenCompose(named ->

@@ -33,6 +33,7 @@ import shardproof.task.StoredSelector;
 record Announcement(ScannedArchive scanned, Selector selector, StoredSelector stored, Subtraction total) {
     /** Counts the selected rows as the scanning job reads them, and holds the selector against those of the open erasures. */
     CompletableFuture<?> examine() {
+        total.covered.clear();
         Job job = scanned.job().job();
         return scanned.search()
                 .selectedAnew(stored)
@@ -106,12 +107,16 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                         .map(other -> new Relation(
                                 other.appliesTo(job) && selectAlike(own, other.in(job)),
                                 ErasureRule.mayOverlap(own, other.in(job)),
+                                other.appliesTo(job) && ErasureRule.covers(own, other.in(job)),
                                 ErasureRule.clash(own, open.id(), other.in(job)))))
                 .thenCompose(found -> {
                     if (found.isEmpty()) {
                         return noteLost(open);
                     }
                     Relation relation = found.get();
+                    if (relation.covers()) {
+                        total.covered.add(open.id());
+                    }
                     if (relation.overlaps() && !open.redacts()) {
                         total.overlapping.add(open.id());
                     }
@@ -144,7 +149,10 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
     }
 
     private record Relation(
-            boolean same, boolean overlaps, @Nullable Refusal clash) {}
+            boolean same,
+            boolean overlaps,
+            boolean covers,
+            @Nullable Refusal clash) {}
 
     /** Looks for the {@code sought} obligations, and refuses if one that is {@code expected} here is not found. */
     private CompletableFuture<Void> subtract(
@@ -162,7 +170,7 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                         .thenCompose(refused -> Futures.each(
                                 total.overlapping.isEmpty() ? List.<ErasedRows.Picked>of() : found.records(),
                                 each -> rows.mayHaveBegun(each).thenAccept(total.begun::addAll)))
-                        .thenCompose(judged -> rows.subtract(found.records(), stored))
+                        .thenCompose(judged -> rows.subtract(found.records(), stored, total.covered))
                         .thenAccept(changed -> {
                             Job job = scanned.job().job();
                             total.owed.add(

@@ -54,13 +54,16 @@ public final class ErasureUpkeep {
         var look = new ArchiveLook(session, detector, housekeeping, caller);
         JobState job = session.state();
         List<Provable> topUps = TopUpTallies.uncounted(job);
-        return job.temporary() || (topUps.isEmpty() && !session.ledger.hasOpenErasures())
+        CompletableFuture<?> upkeep = job.temporary() || (topUps.isEmpty() && !session.ledger.hasOpenErasures())
                 ? Futures.done()
                 : TaskFailures.succeeds(look.scan(listing, List.of(FileRole.ARCHIVE))
                         .thenCompose(scanned -> scanned.watch(TopUpTallies.count(scanned, topUps)
                                 .thenCompose(counted ->
                                         topUps.isEmpty() ? completedFuture(scanned) : scanned.withAllErasures())
                                 .thenCompose(now -> new ErasureUpkeep(now, look).run()))));
+        return job.restored() && !job.temporary()
+                ? upkeep.thenCompose(done -> new ErasureLog(session).sweepForgotten())
+                : upkeep;
     }
 
     CompletableFuture<Void> run() {

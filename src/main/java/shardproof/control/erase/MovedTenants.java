@@ -12,9 +12,9 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.Job;
+import shardproof.job.SelectedText;
 import shardproof.job.ShardRule;
 import shardproof.row.ColumnType;
-import shardproof.row.Values;
 import shardproof.rules.Placing;
 import shardproof.rules.Terms;
 import shardproof.rules.custody.Custody;
@@ -93,7 +93,7 @@ final class MovedTenants {
     }
 
     private int shardOf(String tenant, ShardRule rule) {
-        byte[] value = Values.parse(type, tenant);
+        byte[] value = SelectedText.parse(type, tenant);
         return rule.shardOf(value, 0, value.length);
     }
 

@@ -40,6 +40,9 @@ final class Subtraction {
     /** The ids of the open deletions that may select one of its rows. */
     final Set<String> overlapping = new TreeSet<>();
 
+    /** The ids of the open redactions of which it deletes every row, in the job that is being examined. */
+    final Set<String> covered = new TreeSet<>();
+
     /** The ids of the open erasures in the shards from which selected rows have gone. */
     final Set<String> begun = new TreeSet<>();
 

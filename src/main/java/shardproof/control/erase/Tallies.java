@@ -78,7 +78,8 @@ record Tallies(ScannedArchive scanned) {
         Stream<CompletableFuture<TenantSums>> read = uncounted
                 .batches(scanned.sides().listing().bytes())
                 .stream()
-                .map(batch -> new ErasureTask.SumTenants(batch.stored(), reading, null, shards))
+                .map(batch ->
+                        new ErasureTask.SumTenants(batch.stored(), new ProofTask.Pick(reading, null), shards, false))
                 .map(task ->
                         session.scans.watchSecondRead(FileRole.ARCHIVE, session.run(FileRole.ARCHIVE, task, task)));
         Stream<CompletableFuture<TenantSums>> counted = scans.stream()

@@ -159,6 +159,7 @@ public final class ArchiveProofs {
                     wholes.byDigest(known::gives);
                     return owed.byUnchangedFiles(files, record -> isAtHome(record) && !needsItsDigest(record))
                             .thenCompose(tried -> owed.byReading(files, Prover.Picks.BOTH, readings::own, known.sums()))
+                            .thenCompose(read -> new TenantSearch(sides, archive).prove(owed, known))
                             .thenCompose(read -> wholes.byReading(
                                     files,
                                     Prover.Picks.ALL_IN_SCOPE,

@@ -154,8 +154,13 @@ public final class ErasedRows {
                                 .toList()));
     }
 
-    /** Gives each record a remainder, if a new erasure changes any of its rows. They were picked without it. It completes with the number of changed rows, by each shard's record with the most. */
-    public CompletableFuture<Long> subtract(List<Picked> records, StoredSelector added) {
+    /**
+     * Gives each record a remainder, if a new erasure changes any of its rows. They were picked without it. It completes with the
+     * number of changed rows, by each shard's record with the most.
+     *
+     * @param covered the open redactions of which it deletes every row
+     */
+    public CompletableFuture<Long> subtract(List<Picked> records, StoredSelector added, Set<String> covered) {
         Map<Integer, Long> changed = new HashMap<>();
         return Futures.each(
                         records,
@@ -168,7 +173,14 @@ public final class ErasedRows {
                                     int shard = picked.record().shard();
                                     changed.merge(
                                             shard, selected.changeOf(shard).rows(), Math::max);
-                                    return remainderOf(picked.record(), selected, resting, Set.of());
+                                    Remainder before = Remainder.of(picked.record());
+                                    SelectedSums.Change change = selected.changeOf(shard);
+                                    Remainder covering =
+                                            !change.by().isEmpty() && covered.containsAll(before.erasures())
+                                                    ? before.coveredBy(added.erasure(), change.taken())
+                                                    : null;
+                                    return remainderOf(
+                                            picked.record(), selected, requireNonNullElse(covering, resting), Set.of());
                                 }))
                 .thenApply(done ->
                         changed.values().stream().mapToLong(Long::longValue).sum());

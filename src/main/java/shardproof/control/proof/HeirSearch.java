@@ -172,6 +172,7 @@ public final class HeirSearch {
                                 ? SourceProofs.readings(readings, job, record)
                                 : List.of(),
                         known.sums()))
+                .thenCompose(read -> new TenantSearch(sides, archive).prove(prover, known))
                 .thenRun(() -> {
                     // A shard that was exported twice has two records of the same rows, and only one's files may be
                     // left.

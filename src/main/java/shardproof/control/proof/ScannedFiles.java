@@ -157,18 +157,22 @@ record ScannedFiles(ScanStage sides, Map<Integer, ScanStage.Scans> byOwner) impl
                 .thenApply(SelectedSums::of);
     }
 
-    /** The archive's rows of one shard that these keys pick, by tenant. */
-    CompletableFuture<TenantSums> sumTenants(ProofTask.Reading reading, ProofTask.Keys keys, int shard) {
+    /** The archive's rows of one shard that are picked, by tenant. */
+    CompletableFuture<TenantSums> sumTenants(ProofTask.Pick pick, int shard, boolean byFile) {
         var unknown = new TenantSums(List.of(), Set.of(shard));
         return sides.failures()
                 .all(scansOf(FileRole.ARCHIVE).batches(sides.listing().bytes()).stream()
                         .map(batch -> sum(
                                 FileRole.ARCHIVE,
                                 batch,
-                                new ErasureTask.SumTenants(batch.stored(), reading, keys, List.of(shard)),
+                                new ErasureTask.SumTenants(batch.stored(), pick, List.of(shard), byFile),
                                 unknown))
                         .toList())
                 .thenApply(TenantSums::of);
+    }
+
+    CompletableFuture<TenantSums> sumTenants(ProofTask.Reading reading, ProofTask.Keys keys, int shard) {
+        return sumTenants(new ProofTask.Pick(reading, null, keys, List.of()), shard, !keys.others());
     }
 
     /** A lost scan is made again. An earlier manifest or shard map cannot be, so the pick then finds nothing. */

@@ -37,6 +37,11 @@ final class ScannedSums {
                 && ProofRule.gives(record, terms, hashKey, sums.rowsOf(record.shard()));
     }
 
+    /** The shards in which a row contradicts its file's path. */
+    Set<Integer> misplaced() {
+        return sums.misplaced();
+    }
+
     long count(int shard) {
         return sums.rowsOf(shard).count();
     }

@@ -199,7 +199,7 @@ public final class AuditRule {
     private static Refusal untold(int shard) {
         return new Refusal(
                 Code.UNACCOUNTED,
-                "the shard has gained rows since an erase, and no key index is left that could tell them from the erased ones."
+                "the shard has gained rows since an erase, and nothing is left that could tell them from the erased ones."
                         + " Verify them against their source, or check that none of them was erased and run "
                         + ActAdvice.accept(List.of(shard)));
     }

@@ -1,5 +1,6 @@
 package shardproof.rules.custody;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -10,6 +11,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.job.Selection;
 import shardproof.job.Selector;
 import shardproof.reconcile.Digest;
 
@@ -34,6 +36,28 @@ public final class ErasureRule {
                 .filter(name -> other.selection().columns().contains(name)
                         && one.isReadAs(name, other.settings(), other.column(name)))
                 .noneMatch(name -> Collections.disjoint(valuesOf(one, name), valuesOf(other, name)));
+    }
+
+    /** Whether a deletion selects every row that a redaction does, be it redacted already or not. */
+    public static boolean covers(Selector deletion, Selector redaction) {
+        Selection wide = deletion.selection();
+        Selection narrow = redaction.selection();
+        Set<List<String>> lines = Set.copyOf(wide.lines());
+        return wide.set().isEmpty()
+                && !narrow.set().isEmpty()
+                && !redactsWhatSelects(redaction, deletion)
+                && narrow.columns().containsAll(wide.columns())
+                && (wide.before() == null || wide.before().equals(narrow.before()))
+                && wide.selectsBy().stream()
+                        .allMatch(name -> deletion.column(name).equals(redaction.column(name)))
+                && deletion.settings()
+                        .forColumns(wide.selectsBy())
+                        .equals(redaction.settings().forColumns(wide.selectsBy()))
+                && (wide.columns().isEmpty()
+                        || narrow.lines().stream()
+                                .allMatch(line -> lines.contains(Lists.transform(
+                                        wide.columns(),
+                                        name -> line.get(narrow.columns().indexOf(name))))));
     }
 
     private static Set<ByteBuffer> valuesOf(Selector selector, String column) {
@@ -103,7 +127,8 @@ public final class ErasureRule {
         return new Refusal(
                 Code.RELEASED_ROWS_DIFFER,
                 "the archive does not hold the rows of " + ObligationText.describe(owed)
-                        + ". Audit that job and put back what is lost, or accept what has happened with "
+                        + ". If they were compacted with late rows, verify those first. Otherwise audit that job and put back what is lost,"
+                        + " or accept what has happened with "
                         + ActAdvice.accept(List.of(owed.shard()))
                         + (owed.kind() == Obligation.Kind.RELEASE
                                 ? ""

@@ -71,7 +71,10 @@ public record InheritedRemainders(Custody custody, Set<String> lost) {
     private List<Provable> heldBy(Provable verdict) {
         return verdict.remainder() != null
                 ? List.of()
-                : ProofRule.withParents(custody, verdict)
+                : Stream.concat(
+                                custody.lineage(custody.of(verdict.shard())).stream()
+                                        .filter(verdict::hasRowsOf),
+                                OutdatingRule.parentsOf(custody, verdict))
                         .filter(held -> held.isReadAs(verdict.terms(), verdict.hashKey()) && !custody.isOutdated(held))
                         .filter(held -> Collections.disjoint(
                                 Remainder.of(held).erasures(),

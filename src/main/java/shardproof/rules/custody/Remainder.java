@@ -157,6 +157,13 @@ public record Remainder(
         return ofParts(erasures, parts, uniqueKeys).forgetting(unknown);
     }
 
+    /** After a deletion that selects every row of its erasures has subtracted {@code rows}. Null unless their parts are known. */
+    public @Nullable Remainder coveredBy(String deletion, Digest rows) {
+        Map<Set<String>, Digest> parts = untouchedBy(erasures).parts();
+        parts().forEach((by, part) -> parts.put(Sets.union(by, Set.of(deletion)), part));
+        return unknown().isEmpty() ? ofParts(erasures, parts, uniqueKeys).after(deletion, rows) : null;
+    }
+
     /** The same, but a withdrawal of any of these erasures drops it. */
     public Remainder forgetting(Set<String> some) {
         return ofParts(erasures, Maps.filterKeys(parts(), by -> Collections.disjoint(by, some)), uniqueKeys);

@@ -1,0 +1,154 @@
+package shardproof.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.control.Site.archive;
+
+import com.google.common.collect.Lists;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.common.Code;
+import shardproof.common.Json;
+import shardproof.format.TestColumn;
+import shardproof.format.TestFile;
+import shardproof.job.MatchFile;
+import shardproof.job.Selection;
+import shardproof.reconcile.Verdict;
+
+/** An acceptance of some tenants strands nothing, and gives up no row of any other. */
+class AcceptedTenantsTest extends OnErasures {
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aCertificateOutlastsAnAcceptanceBesideAnotherTenantsLateRow(boolean topUp, boolean further) throws Exception {
+        acceptBesideALateRow(topUp);
+        if (further) {
+            writeLate(0, 5);
+        }
+        passes();
+
+        releaseAll();
+        site.delete("archive/workspace=3");
+        site.write(archive(3) + "-compacted", Row.range(3, 1, 4));
+
+        passes();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 3", "true, 0", "true, 3"})
+    void butNoOtherRowTakesThePlaceOfAnOwedOne(boolean topUp, int tenant) throws Exception {
+        acceptBesideALateRow(topUp);
+        if (tenant == 0) {
+            site.delete(archive(0) + "-4");
+            site.delete(Site.source(0) + "-4");
+            writeLate(0, 5);
+        } else if (topUp) {
+            site.write(archive(3), Row.range(3, 1, 2));
+        } else {
+            site.writeBoth(3, Row.range(3, 1, 2));
+        }
+        assertThat(new Auditor(site).findings()).containsExactly("0 unaccounted");
+
+        assertThat(Site.verdicts(site.verify()).getFirst()).isEqualTo(topUp ? Verdict.MISMATCH : Verdict.VERIFIED);
+
+        assertThat(new Auditor(site).findings()).containsExactly("0 unaccounted");
+    }
+
+    @Test
+    void beforeTheFirstAuditTheirFoldersTellTheTenantsApart() throws Exception {
+        site.writeBoth(6, Row.all(6));
+        releaseAll();
+        site.delete(archive(3));
+        site.write(archive(6), Row.range(6, 1, 1));
+
+        assertThat(gone(3, 6).rows()).isEqualTo(5);
+
+        passes();
+        site.write(archive(0), Row.range(0, 1, 2));
+        site.delete(archive(6));
+        assertThat(damaged()).containsExactly("0 3 2", "6 1 0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"deleted", "altered", "manifest lost"})
+    void unlessAnotherTenantMayHaveLostARowToo(String other) throws Exception {
+        releaseAll();
+        site.delete(archive(3));
+        switch (other) {
+            case "deleted" -> site.delete(archive(0));
+            case "altered" -> site.write(archive(0), Lists.transform(Row.all(0), row -> row.withBody("other")));
+            default -> site.delete("state/work/evidence");
+        }
+
+        assertThat(ask(tenants(3), true, false).code()).isEqualTo(Code.TALLY_NEEDED);
+
+        recorded(ask(null, true, false, 0));
+        passes();
+    }
+
+    @Test
+    void andItsUnverifiedRowIsNotTakenIn() throws Exception {
+        releaseAll();
+        site.delete(archive(3));
+        site.write(archive(0) + "-4", Row.range(0, 4, 4));
+
+        gone(3);
+
+        assertThat(damaged()).containsExactly("0 3 4");
+        site.delete(archive(0) + "-4");
+        passes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTenantThatIsNotUtf8IsNamedAsAReportShowsIt(boolean gone) throws Exception {
+        site.delete("source");
+        site.delete("archive");
+        for (String name : List.of("caf\u00e9", "caf?", "caf\\xe9")) {
+            for (String side : List.of("source/shard=0/", "archive/")) {
+                site.write(
+                        side + name.hashCode() + ".parquet",
+                        new TestFile(TestColumn.text("title", (Object) name.getBytes(StandardCharsets.ISO_8859_1)))
+                                .bytes());
+            }
+        }
+        site.write("job.yaml", """
+                name: notes
+                columns: {title: string}
+                key: [title]
+                shards: {count: 1, column: title, rule: crc32}
+                archive: {path: archive/}
+                source: {path: "source/shard={shard}/"}
+                """);
+        releaseAll();
+        passes();
+        site.write("left.csv", "title:escaped\ncaf\\xe9\n");
+        MatchFile match = MatchFile.read(site.path("left.csv"), site.job());
+        var sent =
+                Json.parse(Json.bytes(new Selection(match.columns(), match.lines(), null, List.of())), Selection.class);
+
+        if (!gone) {
+            assertThat(erase(sent).rows()).isEqualTo(1);
+        }
+        site.delete("archive/" + "caf\u00e9".hashCode() + ".parquet");
+        if (gone) {
+            assertThat(recorded(ask(sent, true, false)).rows()).isEqualTo(1);
+        }
+
+        passes();
+    }
+
+    private void acceptBesideALateRow(boolean topUp) throws Exception {
+        site.verify();
+        site.certificate(0);
+        passes();
+        if (topUp) {
+            site.delete("source/shard=0");
+        }
+        writeLate(0, 4);
+        writeLate(3, 4);
+        gone(0);
+    }
+}
