@@ -539,12 +539,12 @@ final class RandomOperatorModel {
         }
     }
 
-    /** Without an obligation, rows are protected only from their own job, and from one that plainly has their table. */
+    /** Without an obligation, rows are protected only from their own job, and from one with the same archive or a similar key. */
     private Set<Content> owedTo(RandomOperatorJob job) {
         Set<Content> all = new LinkedHashSet<>();
         open().forEach(promise -> all.addAll(erased.owed(promise)));
         owed.forEach((content, by) -> {
-            if (by.name().equals(job.name()) || by.archiveTop().equals(job.archiveTop()) || areAlike(by, job)) {
+            if (by.name().equals(job.name()) || by.archiveTop().equals(job.archiveTop()) || by.job().key().containsAll(job.job().key()) || job.job().key().containsAll(by.job().key())) {
                 all.add(content);
             }
         });

@@ -140,6 +140,8 @@ class RandomOperatorMovesTest {
             a withdrawal outdates a top-up with an accepted row | TOP_UP 2 115, ERASE 10 63, MEND 10 101, TOP_UP 0 97, WITHDRAW 5 10
             or takes its release for lost | TOP_UP 0 98, ACCEPT 0 37, ERASE 8 117, TOP_UP 2 4, WITHDRAW 0 115
             an export with an accepted late row readmits erased rows | START 6 83, ERASE 3 16, TOP_UP 10 8, MEND 2 48, ERASE 3 50
+            a repeated check of an old certificate leaves accepted rows unowed | TOP_UP 6 63, ERASE 0 101, GATE 0 113, MEND 4 13
+            erased rows return to a certified shard beside a second erasure | START 0 114, DEFAULT 6 35, ERASE 0 102, ERASE 0 1
             """)
     void whatTheHuntFoundStaysFixed(String name, String moves) {
         assertThat(failure(moves)).as(name).isNull();
