@@ -116,7 +116,7 @@ It found one fault in the new rules. A standing list of `extra` keys gave no adv
 
 The model was narrowed where the new rules promise less than the old guesses did:
 
-- Rows that were only VERIFIED, and never passed the gate, are protected from their own job, and from one with the same archive or the same columns and key. 0.6.0 also protected them from any job with a similar key.
+- Rows that were only VERIFIED, and never passed the gate, are protected from their own job, and from one with the same archive or the same columns and key. 0.6.0 also protected them from any job with a similar key. The model has since got that demand back, and its 600 usual sequences pass, because a job is now related to any whose columns include its own, or the reverse. Two jobs with different archives that each have a column of their own still get no such advice. The ledger replays that test, so widening it would take a new format, for rows whose deletion nothing has permitted.
 - A released key may be listed as `extra`, marked to be kept, in a rewritten copy that the releasing job itself reads, and in one with other columns or another key.
 
 It also found that a byte copy went unrecognised once the work store had lost its home's manifest. The advice now takes an alike archive for a copy then.

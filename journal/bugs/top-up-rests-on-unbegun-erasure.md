@@ -6,7 +6,7 @@
 
 **Cause.** A top-up took an open erasure's remainder for its base whenever that fitted. A withdrawal then had to add up what the erasure had taken from the base and from the later rows, and the row was in both.
 
-**Fix.** A base that fits without the erasure now comes first, be it found by its digest or by reading. The verdict is then just what it would have been before the erasure, so `HeirSearch` treats it like a whole export, and its special case for top-ups is gone.
+**Fix.** A base that fits without the erasure now comes first, be it found by its digest or by reading. The verdict is then just what it would have been before the erasure, so `HeirSearch` treats it like a whole export. [My first version](top-up-loses-release-from-an-erasure.md) did that too often.
 
 Once rows have gone, no such base exists. Subtracting the overlap there would take a pick that no digest confirms, and a wrong one would free a row, so I left that case open.
 

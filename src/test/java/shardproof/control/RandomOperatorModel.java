@@ -544,7 +544,10 @@ final class RandomOperatorModel {
         Set<Content> all = new LinkedHashSet<>();
         open().forEach(promise -> all.addAll(erased.owed(promise)));
         owed.forEach((content, by) -> {
-            if (by.name().equals(job.name()) || by.archiveTop().equals(job.archiveTop()) || by.job().key().containsAll(job.job().key()) || job.job().key().containsAll(by.job().key())) {
+            if (by.name().equals(job.name())
+                    || by.archiveTop().equals(job.archiveTop())
+                    || by.job().key().containsAll(job.job().key())
+                    || job.job().key().containsAll(by.job().key())) {
                 all.add(content);
             }
         });

@@ -188,7 +188,7 @@ public final class HeirSearch {
     private Found found(int shard, EqualSides equal, Prover prover, List<Provable> unerased) {
         Home here = state.home(equal.archiveNode());
         Map<String, Home> homes = new HashMap<>();
-        Set<String> held = unerased.stream()
+        Set<String> held = Stream.concat(unerased.stream(), storedBases(shard, equal.topUp()))
                 .filter(record -> !repeats(record, equal))
                 .map(Provable::id)
                 .collect(Collectors.toCollection(TreeSet::new));
@@ -218,6 +218,15 @@ public final class HeirSearch {
     private boolean repeats(Provable record, EqualSides equal) {
         return equal.comparison().archive().equals(record.digest())
                 && record.isReadAs(state.terms(), state.context().hashKey());
+    }
+
+    /** A base that fits with the rows of an open erasure still does after a withdrawal. */
+    private Stream<Provable> storedBases(int shard, @Nullable TopUp topUp) {
+        if (topUp == null || topUp.erased() == null) {
+            return Stream.empty();
+        }
+        var stored = new TopUp(topUp.whole().minus(topUp.later()), topUp.later());
+        return custody.lineage(custody.open(shard)).stream().filter(record -> isBase(record, stored));
     }
 
     /** Whether the verdict is a top-up that adds only to what an open erasure leaves. */

@@ -32,7 +32,6 @@ import shardproof.rules.Rereading;
 import shardproof.rules.TopUp;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.Provable;
-import shardproof.rules.custody.Remainder;
 import shardproof.rules.custody.TopUpRule;
 import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
@@ -153,13 +152,15 @@ final class TopUpStage {
                         : TopUp.within(archive, requireNonNull(bases.getFirst().digest()), later.rows(), null),
                 TopUpRule.hasUniqueKeys(bases));
         List<Provable> stored = rule.bases(found.shard(), archive, later.rows());
-        if (stored.stream().anyMatch(base -> Remainder.of(base).erasures().isEmpty())) {
+        if (!stored.isEmpty() && rule.needsNoErasure(found.shard(), archive.minus(later.rows()))) {
             return completedFuture(upon.apply(stored));
         }
         List<Provable> remainders = rule.bases(found.shard(), archive, later.rows(), erasures, erased);
         return new BaseSearch(sides, stage.archive().join(), erasures, found.shard(), later)
                 .find(archive, erased)
-                .thenApply(parts -> parts.filter(it -> it.erased() == null || remainders.isEmpty())
+                .thenApply(parts -> parts.filter(it -> remainders.isEmpty()
+                                || (it.erased() == null
+                                        && rule.needsNoErasure(found.shard(), requireNonNull(it.holds()))))
                         .map(it -> new Candidate(found, later, it, false))
                         .orElseGet(() -> upon.apply(remainders)));
     }

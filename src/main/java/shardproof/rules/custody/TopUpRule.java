@@ -1,8 +1,11 @@
 package shardproof.rules.custody;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Offender;
@@ -61,6 +64,23 @@ public record TopUpRule(Custody custody, Terms terms, String hashKey) {
                 .filter(base -> erasures.allow(base, change.by(), pending.lost()))
                 .toList();
         return remainders.isEmpty() ? bases(shard, archive, later) : remainders;
+    }
+
+    /**
+     * Whether a base stands in for each obligation without an open erasure. One with more rows is left to the verdict's own search,
+     * since it has some of the later rows. This only chooses among bases that fit.
+     */
+    public boolean needsNoErasure(int shard, Digest base) {
+        OpenErasures erasures = OpenErasures.of(custody);
+        Predicate<Obligation> isHeld =
+                owed -> erasures.lineageBefore(owed).stream().anyMatch(record -> base.equals(record.digest()));
+        List<Obligation> open = custody.open(shard);
+        return erasures.all().isEmpty()
+                || (open.stream().anyMatch(isHeld)
+                        && open.stream()
+                                .allMatch(isHeld.or(owed -> requireNonNullElse(owed.digest(), Digest.EMPTY)
+                                                .count()
+                                        > base.count())));
     }
 
     /** Whether an act has made the record from rows that no verdict may have compared. */
