@@ -110,7 +110,8 @@ class AcceptedTenantsTest extends OnErasures {
             for (String side : List.of("source/shard=0/", "archive/")) {
                 site.write(
                         side + name.hashCode() + ".parquet",
-                        new TestFile(TestColumn.text("title", (Object) name.getBytes(StandardCharsets.ISO_8859_1)))
+                        new TestFile(TestColumn.fixed(
+                                        "title", name.length(), (Object) name.getBytes(StandardCharsets.ISO_8859_1)))
                                 .bytes());
             }
         }
@@ -122,6 +123,7 @@ class AcceptedTenantsTest extends OnErasures {
                 archive: {path: archive/}
                 source: {path: "source/shard={shard}/"}
                 """);
+
         releaseAll();
         passes();
         site.write("left.csv", "title:escaped\ncaf\\xe9\n");

@@ -325,6 +325,7 @@ class InterruptedActTest extends OnErasures {
     @Test
     void anAuditPassesNothingOnAnErasureThatWasWithdrawnAfterItsReads() throws Exception {
         releaseAll();
+        passes();
         ActRecord mistake = erase(tenants(3));
         site.delete(archive(3));
         site.store.once(
