@@ -142,6 +142,7 @@ class RandomOperatorMovesTest {
             an export with an accepted late row readmits erased rows | START 6 83, ERASE 3 16, TOP_UP 10 8, MEND 2 48, ERASE 3 50
             a repeated check of an old certificate leaves accepted rows unowed | TOP_UP 6 63, ERASE 0 101, GATE 0 113, MEND 4 13
             erased rows return to a certified shard beside a second erasure | START 0 114, DEFAULT 6 35, ERASE 0 102, ERASE 0 1
+            a checked late row outlives an erasure without its values | ERASE 0 13, TOP_UP 4 23, ROLL_BACK 4 107, ROLL_BACK 0 24, TOP_UP 6 76
             """)
     void whatTheHuntFoundStaysFixed(String name, String moves) {
         assertThat(failure(moves)).as(name).isNull();

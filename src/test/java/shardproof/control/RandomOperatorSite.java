@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import shardproof.common.Code;
 import static java.util.stream.Collectors.toSet;
 import static shardproof.control.RandomOperatorArchive.SHARDS;
 import static shardproof.control.RandomOperatorDebt.after;
@@ -213,11 +214,12 @@ final class RandomOperatorSite implements AutoCloseable {
                 && mustVerify(job, shard)
                 && source(job, shard, Export::gated).isEmpty();
         RandomOperatorDebt debt = oracle.debts(job.name()).get(shard);
-        if (!gateUnchecked(job, shard, kind)) {
+        Optional<Reply.Outcome> outcome = askGate(job, shard, kind);
+        if (outcome.filter(it -> it.refusal() == null).isEmpty()) {
             // The gate also looks at the homes of all that is owed for longer, or with more columns.
             require(
                     !sound
-                            || debt.hasErased(waiting(job, shard))
+                            || (debt.hasErased(waiting(job, shard)) && outcome.filter(it -> it.code() == Code.RELEASED_ROWS_DIFFER).isPresent())
                             || jobs.keySet().stream().anyMatch(oracle::excuses)
                             || !jobs.values().stream().allMatch(other -> keepsAllOf(job, other)),
                     SOUND_GATE,
@@ -234,13 +236,17 @@ final class RandomOperatorSite implements AutoCloseable {
     }
 
     boolean gateUnchecked(RandomOperatorJobFile job, int shard, Kind kind) {
+        return askGate(job, shard, kind).filter(it -> it.refusal() == null).isPresent();
+    }
+
+    private Optional<Reply.Outcome> askGate(RandomOperatorJobFile job, int shard, Kind kind) {
         var claims = List.of(new Request.Claim(shard, null, null));
         Optional<Reply.Outcome> outcome = ask(new Request.Check(
                         job.job(), claims, kind == Kind.RELEASE, kind == Kind.CERTIFICATE))
                 .map(checked -> checked.outcomes().getFirst());
         outcome.ifPresent(it -> log.accept(kind.word() + " " + Objects.toString(it.code(), "passed") + ": " + job.name()
                 + " " + shard + " " + Objects.toString(it.refusal(), "")));
-        return outcome.filter(it -> it.refusal() == null).isPresent();
+        return outcome;
     }
 
     void audit(RandomOperatorJobFile job) {

@@ -95,14 +95,14 @@ public final class HeirSearch {
                 .flatMap(shard -> custody.open(shard).stream())
                 .toList();
         var prover = new Prover(Lists.transform(open, custody::lineage), erasures);
-        // Only these proofs outlast a withdrawal.
+        // Only these proofs outlast a withdrawal. Without a release, an obligation's rows may be among the later ones.
         var unerased = new Prover(
                 open.stream()
                         .filter(owed -> !erasures.all().isEmpty()
-                                && !needsErasure(
+                                && (owed.kind() != Obligation.Kind.RELEASE || !needsErasure(
                                         owed.shard(),
                                         requireNonNull(shards.get(owed.shard())).topUp(),
-                                        erasures))
+                                        erasures)))
                         .map(erasures::lineageBefore)
                         .toList(),
                 OpenErasures.noneOf(custody));
