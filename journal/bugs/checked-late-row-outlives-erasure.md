@@ -6,7 +6,7 @@
 
 **Cause.** The new verdict had the row among its later ones, and added those to the erasure's remainder. It was recorded only as that remainder's heir, so it seemed to show that no selected row was left.
 
-**Fix.** A top-up during an erasure also looks for the whole rows of each certificate and check. If it holds them, it is their heir, and shows nothing of the kind.
+**Fix.** A top-up during an erasure also looks for the whole rows of each certificate and check. If it holds them, it is their heir, and gets no remainder from its base while the values are lost. The first half alone did not do.
 
 **Cost.** Such a top-up may read its shard again for each certificate or check.
 

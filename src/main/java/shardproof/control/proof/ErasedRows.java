@@ -232,8 +232,7 @@ public final class ErasedRows {
         }
         ErasedBase base = ErasedBase.of(custody, proof.by());
         return sums.sum(pick, open.selectors())
-                .thenCompose(selected -> (base == null
-                                ? catchUp(proof.by(), pick, selected)
+                .thenCompose(selected -> (base == null || hasRowsOfAny(selected.lost(), base) ? catchUp(proof.by(), pick, selected)
                                 : catchUp(base, pick, selected))
                         .thenApply(remainder -> {
                             remainder
@@ -242,6 +241,12 @@ public final class ErasedRows {
                             return remainder;
                         }))
                 .thenApply(remainder -> remainder.map(found -> new Picked(found, pick.erasing(open.selectors()))));
+    }
+
+    /** Its base lacks their rows, but the later ones may be owed already. A remainder would pass those for erased. */
+    private boolean hasRowsOfAny(Set<String> lost, ErasedBase base) {
+        return Sets.intersection(lost, base.resting().erasures()).stream()
+                .anyMatch(erasure -> !open.isLeftBy(base.record(), erasure));
     }
 
     /** Lost selectors select nothing, so a verdict takes its remainders from the record that it holds. {@code same} has its rows. */
