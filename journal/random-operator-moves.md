@@ -62,6 +62,8 @@ None passed a loss. Two passed erased rows, which has been fixed since, and the 
 - It judged a refused `erase` without the erasures that this command had closed.
 - It expected a fork to fail even an archive that fits both histories, and forgot the blank that a restore gives a shard without a release.
 - It did not know two later rules. The gate refuses the export of an erased late row, and an erasure stays open with one that may have taken its rows.
+- It expected a waiting export to bring back a row whose loss had been accepted. The product takes that for a backup from before the act, and asks for a second acceptance. I judged that refusal right, and did not fix it.
+  Its expected failure became a test of that way out. A reviewer (a model) noted that the manual says so only of erased rows, and had the excuse narrowed to `released-rows-differ`.
 
 ## Limits
 

@@ -8,6 +8,6 @@
 
 **Fix.** A top-up during an erasure also looks for the whole rows of each certificate and check. If it holds them, it is their heir, and gets no remainder from its base while the values are lost. The first half alone did not do.
 
-**Cost.** Such a top-up may read its shard again for each certificate or check.
+**Cost.** Such a top-up may read its shard again for each certificate or check. The false pass has become a false alarm, which stays open: if the row is then erased without a repeat of `erase`, the audit reports a loss.
 
-**Test.** "a checked late row outlives an erasure without its values" in `RandomOperatorMovesTest`
+**Test.** `RandomOperatorMovesTest.anErasureWithoutItsValuesStaysOpenWhileACheckedLateRowIsLeft`, and the expected failure after it.

@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import shardproof.common.Code;
 import static java.util.stream.Collectors.toSet;
 import static shardproof.control.RandomOperatorArchive.SHARDS;
 import static shardproof.control.RandomOperatorDebt.after;
@@ -21,6 +20,7 @@ import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.ShardStatus;
 import shardproof.common.BadInputException;
+import shardproof.common.Code;
 import shardproof.control.RandomOperatorArchive.Item;
 import shardproof.control.RandomOperatorOracle.Erasure;
 import shardproof.job.Job;
@@ -219,7 +219,9 @@ final class RandomOperatorSite implements AutoCloseable {
             // The gate also looks at the homes of all that is owed for longer, or with more columns.
             require(
                     !sound
-                            || (debt.hasErased(waiting(job, shard)) && outcome.filter(it -> it.code() == Code.RELEASED_ROWS_DIFFER).isPresent())
+                            || (debt.hasErased(waiting(job, shard))
+                                    && outcome.filter(it -> it.code() == Code.RELEASED_ROWS_DIFFER)
+                                            .isPresent())
                             || jobs.keySet().stream().anyMatch(oracle::excuses)
                             || !jobs.values().stream().allMatch(other -> keepsAllOf(job, other)),
                     SOUND_GATE,

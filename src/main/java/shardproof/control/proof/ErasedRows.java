@@ -232,7 +232,8 @@ public final class ErasedRows {
         }
         ErasedBase base = ErasedBase.of(custody, proof.by());
         return sums.sum(pick, open.selectors())
-                .thenCompose(selected -> (base == null || hasRowsOfAny(selected.lost(), base) ? catchUp(proof.by(), pick, selected)
+                .thenCompose(selected -> (base == null || hasRowsOfAny(selected.lost(), base)
+                                ? catchUp(proof.by(), pick, selected)
                                 : catchUp(base, pick, selected))
                         .thenApply(remainder -> {
                             remainder

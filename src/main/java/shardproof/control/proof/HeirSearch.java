@@ -99,10 +99,12 @@ public final class HeirSearch {
         var unerased = new Prover(
                 open.stream()
                         .filter(owed -> !erasures.all().isEmpty()
-                                && (owed.kind() != Obligation.Kind.RELEASE || !needsErasure(
-                                        owed.shard(),
-                                        requireNonNull(shards.get(owed.shard())).topUp(),
-                                        erasures)))
+                                && (owed.kind() != Obligation.Kind.RELEASE
+                                        || !needsErasure(
+                                                owed.shard(),
+                                                requireNonNull(shards.get(owed.shard()))
+                                                        .topUp(),
+                                                erasures)))
                         .map(erasures::lineageBefore)
                         .toList(),
                 OpenErasures.noneOf(custody));
