@@ -22,11 +22,20 @@ public record Recovery(String reason, Set<String> lost) {
 
     public List<String> lostNodes() {
         return lost.stream()
-                .filter(name -> !name.matches(EPOCH + "[1-9][0-9]*"))
+                .filter(name -> !name.matches(EPOCH + "[1-9][0-9]{0,8}"))
                 .toList();
     }
 
     public boolean givesUpEpoch(long number) {
         return lost.contains(EPOCH + number);
+    }
+
+/** 0 if it gives up none. */
+    public long latestEpochGivenUp() {
+        return lost.stream()
+                .filter(name -> !lostNodes().contains(name))
+                .mapToLong(name -> Long.parseLong(name.substring(EPOCH.length())))
+                .max()
+                .orElse(0);
     }
 }

@@ -1,5 +1,6 @@
 package shardproof.log.raft.replica;
 
+import org.slf4j.LoggerFactory;
 import com.google.common.collect.Comparators;
 import java.util.List;
 import java.util.Optional;
@@ -68,7 +69,7 @@ final class AdmissionSeeker {
             return new Admission.Wait(yielded + barred.get().reason(), false);
         }
         Optional<Floor> afterBarrier = Admission.byBarrier(current.state(), first);
-        if (afterBarrier.isPresent()) {
+        if (afterBarrier.isPresent() && !givesUpLaterEpoch(current)) {
             completeMark(current.epoch(), afterBarrier.get(), first);
             return new Admission.Admit(afterBarrier.get());
         }
@@ -88,6 +89,10 @@ final class AdmissionSeeker {
     }
 
     void opened() {
+        if (recover != null) {
+            LoggerFactory.getLogger(AdmissionSeeker.class)
+                    .warn("{}: The cluster has opened without a recovery, so this node has dropped --recover.", config.name());
+        }
         poll = null;
         recover = null;
         knownLoss = null;
@@ -138,6 +143,11 @@ final class AdmissionSeeker {
         return Admission.superseded(own, found, recover).or(() -> Admission.barred(own, others, found));
     }
 
+    /** A new work store shows no later epoch, but the operator's word does, and clients that have seen it refuse this one. */
+    private boolean givesUpLaterEpoch(Replica current) {
+        return recover != null && recover.latestEpochGivenUp() > current.epoch().number();
+    }
+
     /** Whichever node leads first must record it. */
     private void inheritDoubt(List<PeerState> states) {
         states.forEach(peer -> machine.doubt(peer.doubtedTerm()));
@@ -173,7 +183,7 @@ final class AdmissionSeeker {
         if (barred.isPresent()) {
             return barred.get();
         }
-        Admission.Outcome outcome = Admission.byPeers(config.names(), own, first, second, found);
+        Admission.Outcome outcome = givesUpLaterEpoch(current) ? new Admission.Wait(LOOKING, false) : Admission.byPeers(config.names(), own, first, second, found);
         inheritDoubt(second);
         if (outcome instanceof Admission.Admit(Floor floor)
                 && own.floor() == null
