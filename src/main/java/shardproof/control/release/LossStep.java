@@ -81,6 +81,11 @@ public final class LossStep {
                 .equals(listed.trails()
                         .of(shard)
                         .deletableFiles(source, listed.shard(shard).dataFiles(), listing.digest(shard)));
-        return (!noneLeft && loss.mayBeIn(source.rows())) || loss.mayBeIn(databases.rowsOf(shard));
+        // A certificate has to pass, since the release that would read the table needs it.
+        boolean tableUnread = !candidates.request.release()
+                && !candidates.request.certificateOnly()
+                && !databases.concerns(shard)
+                && GoneRule.mayHaveTable(candidates.session.job.sources().get(shard), listed.shard(shard));
+        return ((!noneLeft || tableUnread) && loss.mayBeIn(source.rows())) || loss.mayBeIn(databases.rowsOf(shard));
     }
 }
