@@ -46,6 +46,11 @@ final class VerifyCommand extends JobCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        // First, so that no way of failing leaves an earlier list behind.
+        if (folder != null && release && scope.given()) {
+            GuardList.remove(folder);
+            new EvidenceFolder(folder).removeSourceFiles(scope.required(Job.MAX_SHARDS));
+        }
         JobFile file = load();
         if (release && !scope.given()) {
             throw new BadInputException("--release is for good, so it needs the shards named: --shards SET");
@@ -55,10 +60,7 @@ final class VerifyCommand extends JobCommand {
         }
         List<Integer> shards = scope.orAll(file.job());
         EvidenceFolder evidence = folder == null ? null : EvidenceFolder.create(folder);
-        if (evidence != null) {
-            evidence.removeSourceFiles(shards);
-            GuardList.remove(evidence.folder());
-        }
+        
         try (Connection service = where.openOrCreate(file.job())) {
             RunWatcher.Ended ended = RunWatcher.verify(service, file, shards, err());
             boolean released = true;

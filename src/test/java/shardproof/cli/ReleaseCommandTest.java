@@ -196,6 +196,10 @@ class ReleaseCommandTest {
         assertThat(Files.readString(wave.resolve("shard-0.files0")).split("\0"))
                 .containsExactlyInAnyOrderElementsOf(names(0));
         assertThat(site.onJob("status", "--json").json().findValues("released")).hasSize(1);
+
+        Files.writeString(site.job(), "no job");
+        site.onJob("verify", "--shards", "0-1", "--release", "--out", wave).expect(2);
+        assertThat(wave).isDirectoryNotContaining("glob:**.files*");
     }
 
     @Test
