@@ -6,7 +6,7 @@
 
 **Cause.** A restore is one entry of the ledger, and the service holds it about seven times over.
 
-**Fix.** `bundle` names the heap, at ten times the size, once that is above 512 MiB. The need itself stays: restoring shard by shard would leave half a job after a crash.
+**Fix.** `bundle` names the heap, at ten times the size, once that is above 512 MiB. The command and the leader refuse at once with under seven times the size. The need itself stays: restoring shard by shard would leave half a job after a crash.
 
 **Cost.** None.
 

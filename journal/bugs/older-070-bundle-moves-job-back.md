@@ -8,6 +8,6 @@
 
 **Fix.** Homes that have moved are dated by the restore that made the job. Without a release there is no such event, and they then outrank only homes that have never moved.
 
-**Cost.** After two moves, a job that was not verified since its restore can still follow the wrong bundle, until the next `verify`.
+**Cost.** It still [guessed after two moves](twice-moved-archive-moves-back.md).
 
-**Test.** `FormerStoriesTest.aRestoreLeavesTheJobAtItsLaterArchive`. The test after it is expected to fail.
+**Test.** `FormerStoriesTest.aRestoreLeavesTheJobAtItsLaterArchive`. 

@@ -60,7 +60,7 @@ final class VerifyCommand extends JobCommand {
         }
         List<Integer> shards = scope.orAll(file.job());
         EvidenceFolder evidence = folder == null ? null : EvidenceFolder.create(folder);
-        
+
         try (Connection service = where.openOrCreate(file.job())) {
             RunWatcher.Ended ended = RunWatcher.verify(service, file, shards, err());
             boolean released = true;

@@ -178,6 +178,13 @@ class KeptStatesTest {
                 .filteredOn(shard -> !shard.required("verdict").asString().equals("VERIFIED"))
                 .allSatisfy(shard ->
                         assertThat(shard.required("reason").asString()).startsWith("version 0.7.0 may have freed"));
+        // The state's own history rules out the mistake in shard 0.
+        boolean withHistory = where[0].equals("--state") && !Files.exists(root.resolve("lost"));
+        assertThat(audit.required("shards").findValuesAsString("verdict"))
+                .containsExactly(
+                        format == 9 && !withHistory ? "REFUSED" : "VERIFIED",
+                        format == 9 ? "REFUSED" : "VERIFIED",
+                        "VERIFIED");
         return audit;
     }
 

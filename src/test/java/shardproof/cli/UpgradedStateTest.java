@@ -36,7 +36,15 @@ class UpgradedStateTest {
     private List<String> audit(String saved) {
         Path job = root.resolve("job.yaml");
         Result audit = saved.endsWith(".zip")
-                ? Result.run("audit", job, "--json", "--shards=0-2", "--bundle", root.resolve(saved), "--passphrase-file", root.resolve("passphrase"))
+                ? Result.run(
+                        "audit",
+                        job,
+                        "--json",
+                        "--shards=0-2",
+                        "--bundle",
+                        root.resolve(saved),
+                        "--passphrase-file",
+                        root.resolve("passphrase"))
                 : Result.run("audit", job, "--json", "--state", root.resolve(saved), "--shards=0-2");
         return audit.json().required("shards").findValuesAsString("verdict");
     }

@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 import static shardproof.control.Site.code;
@@ -23,6 +24,7 @@ import shardproof.api.JobStatus;
 import shardproof.api.Request;
 import shardproof.api.ShardStatus;
 import shardproof.common.Code;
+import shardproof.common.KnownBug;
 
 /** Which files a release prints, and which archives it will not rest on. */
 class DeletableFilesTest extends OnSite {
@@ -178,6 +180,24 @@ class DeletableFilesTest extends OnSite {
         assertThat(site.release(1, null).code()).isEqualTo(Code.ARCHIVE_EXPIRES);
         site.verifyAs(Site.JOB.replace("source:", "  keptUntil: 2091-01-01\nsource:"));
         assertThat(site.deletable(1)).hasSize(2);
+    }
+
+    @Test
+    @KnownBug("an audit holds all of a shard's files to its longest obligation")
+    void aLateFileMayExpireWithItsOwnObligation() throws Exception {
+        site.verifyAndRelease();
+        site.delete("source");
+        site.write(Site.source(4) + "-late", Row.range(4, 7, 7));
+        site.write(archive(4) + "-late", Row.range(4, 7, 7));
+        site.verify();
+        checkState(site.deletable(1).size() == 1);
+        String topUp = site.status().shards().get(1).obligations().getLast().id();
+        site.call(new Request.Retire(
+                null, List.of(), List.of(topUp), "late rows go sooner", false, LocalDate.parse("2091-01-01")));
+        site.verifyAs(Site.JOB.replace("source:", "  keptUntil: 2091-01-01\nsource:"));
+        site.store.expiries.put(site.path(archive(4) + "-late").toString(), Instant.parse("2091-01-01T00:00:00Z"));
+
+        assertThat(Site.code(new Auditor(site).audit(null), 1)).isNull();
     }
 
     @Test

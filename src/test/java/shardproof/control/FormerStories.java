@@ -27,6 +27,7 @@ record FormerStories(Path saved, Path scratch) {
         stories.tell("released", "source-kept", site -> site.delete("source"));
         stories.tellOfActs();
         stories.tellOfRestores();
+        stories.tellOfUnreleasedAndIndexed();
     }
 
     private void tellOfActs() throws IOException {
@@ -144,6 +145,41 @@ record FormerStories(Path saved, Path scratch) {
         });
         tell("moved-back", "moved", MemorySite::verify);
         tell("rebuilt-after-move-back", null, site -> site.restore(exportOf("moved-back")));
+    }
+
+    private void tellOfUnreleasedAndIndexed() throws IOException {
+        tell("unreleased", null, site -> {
+            site.put("source", 1, 2, 3, 5);
+            site.put("archive", 1, 2, 3, 5);
+            site.gate(false, null);
+        });
+        tell("unreleased-grown", "unreleased", site -> {
+            site.putLate(5);
+            site.gate(false, null);
+            site.putLate(2);
+            site.verify();
+        });
+        tell("unreleased-mixed", "unreleased", site -> {
+            for (int tenant : new int[] {3, 6}) {
+                site.putLate(tenant);
+                site.verify();
+            }
+            site.restore(exportOf("unreleased-grown"));
+            site.verify();
+        });
+        tell("indexed", null, site -> {
+            String note =
+                    "{'columns': [], 'index_columns': [{'kind': 'range', 'name': null, 'start': 100, 'stop': 103, 'step': 1}]}";
+            for (int tenant : new int[] {1, 2}) {
+                site.store.objects.put(
+                        "s3://example/source/" + tenant + "-first.parquet",
+                        Row.file(Row.all(tenant))
+                                .metadata("pandas", note.replace('\'', '"'))
+                                .bytes());
+            }
+            site.put("archive", 1, 2);
+            site.gate(true, null);
+        });
     }
 
     private void tell(String name, @Nullable String after, Story story) throws IOException {

@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +10,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,16 +25,23 @@ import shardproof.api.JobStatus;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.ShardStatus;
+import shardproof.certificate.Certificate;
+import shardproof.certificate.Envelope;
 import shardproof.common.BadInputException;
 import shardproof.common.Code;
+import shardproof.common.KnownBug;
 import shardproof.common.Refusal;
 import shardproof.control.export.JobExport;
 import shardproof.job.Job;
 import shardproof.job.SideSettings;
 import shardproof.reconcile.Verdict;
+import shardproof.row.Column;
+import shardproof.row.ColumnType;
 
 /** Goes on from the states that 0.7.0 has left in the {@link FormerStories}. */
 class FormerStoriesTest {
+    private static final String INDEX = "__index_level_0__";
+
     @TempDir
     Path state;
 
@@ -148,6 +157,54 @@ class FormerStoriesTest {
 
         passes();
         assertThat(releaseWithoutBodies()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"unreleased-mixed, REFUSED", "unreleased-grown, VERIFIED"})
+    void orIfTheRestoreHasWipedTheHistoryOfAJobWithoutReleases(String story, Verdict verdict) throws IOException {
+        open(story);
+        site.restore(site.export());
+        site.verify();
+
+        assertThat(audit().verdict()).isEqualTo(verdict);
+    }
+
+    @Test
+    void aHalfDeletedReleasePassesNoColumnThatItsReaderHadNotSeen() throws IOException {
+        open("indexed");
+        site.delete("source/1-");
+        List<Column> columns = new ArrayList<>(site.job().columns());
+        columns.add(new Column(INDEX, ColumnType.INT));
+
+        assertThat(refusalOf(verifyAndRelease(site.job().withColumns(columns, List.of(INDEX)))))
+                .isNotNull()
+                .satisfies(refusal -> assertThat(refusal.reason()).contains("2-first", "did not compare"));
+    }
+
+    @Test
+    @KnownBug("a repeated release of 0.7.0 does not name a column that has been made uncompared since")
+    void aRepeatedReleaseNamesSuchAColumnAsGivenUp() throws Exception {
+        open("indexed");
+        var leaving = new SideSettings(null, Map.of(), List.of(INDEX), List.of());
+        Job job = site.job()
+                .withSources(
+                        List.of(new Job.Source(site.job().sources().getFirst().path(), null, null, leaving)));
+
+        Reply.Outcome released = verifyAndRelease(job).outcomes().getFirst();
+
+        checkState(released.refusal() == null, released);
+        assertThat(Certificate.parse(Envelope.claimed(released.signed().certificate()))
+                        .givenUp())
+                .isNotNull();
+    }
+
+    @Test
+    @KnownBug("a release of 0.7.0 is not held against a staging folder, which a later export may have left")
+    void anUnfinishedExportThatItHasReleasedPassesNoFurtherGate() throws IOException {
+        open("source-kept");
+        site.store.objects.put("s3://example/source/.spark-staging-1/", new byte[0]);
+
+        assertThat(release(null)).isNotNull();
     }
 
     @Test
@@ -304,6 +361,10 @@ class FormerStoriesTest {
         Job job = other.withColumns(other.columns().subList(0, 3), other.optional())
                 .withSources(List.of(new Job.Source(other.sources().getFirst().path(), null, null, slim)))
                 .withArchive(other.archivePath(), false, null, slim);
+        return refusalOf(verifyAndRelease(job));
+    }
+
+    private Reply.Checked verifyAndRelease(Job job) {
         long run = site.service
                 .call(new Request.Verify(job, null, List.of(0), false, false))
                 .run();
@@ -311,7 +372,7 @@ class FormerStoriesTest {
                         .call(new Request.Status(job.name(), null, List.of(), false))
                         .finishedRun()
                 >= run);
-        return refusalOf(site.service.call(new Request.Check(job, List.of(new Request.Claim(0, null, null)), true)));
+        return site.service.call(new Request.Check(job, List.of(new Request.Claim(0, null, null)), true));
     }
 
     private byte[] exportOf(String story) throws IOException {

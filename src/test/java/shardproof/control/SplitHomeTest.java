@@ -24,6 +24,18 @@ class SplitHomeTest extends OnErasures {
         assertThat(audit().lastAudit().passed()).isFalse();
     }
 
+    @Test
+    void onceTheMovedRowsAreAcceptedAsGoneEachJobOwesItsOwn() throws Exception {
+        moveOneWorkspace();
+
+        recorded(ask(null, true, false, 0));
+
+        passes();
+        assertThat(ledger().state("cold").custody().isReleased(0)).isTrue();
+        site.delete(Site.archive(3));
+        assertThat(audit().lastAudit().passed()).isFalse();
+    }
+
     private void moveOneWorkspace() throws IOException {
         releaseAll();
         site.write("cold/all", Row.all(0).reversed());

@@ -15,6 +15,8 @@ import shardproof.ledger.JobState;
 import shardproof.rules.StoreRule;
 import shardproof.rules.custody.AliasRule;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.ProofRule;
+import shardproof.store.Stores;
 
 /**
  * Finds the shards whose owed rows may have been read from the very files that were cleared for deletion, as through a
@@ -56,9 +58,12 @@ public final class ServedSources {
                         });
     }
 
-    /** A bundle from before pins knows neither where its sources lay nor whether they are left. */
+    /** A bundle from before pins does not know where its sources lay, and a local one counts as a disk beside a local archive. */
     private boolean isAsked(Obligation owed) {
-        return !rule.standsUnasked(owed) && !(kept.temporary() && AliasRule.isFromBeforePins(owed));
+        String source = ProofRule.sourceFolder(owed);
+        return !(kept.temporary() && AliasRule.isFromBeforePins(owed))
+                || Stores.isRemote(session.job.archivePath())
+                || (source != null && Stores.isRemote(source));
     }
 
     /** An archive that has not moved was searched at the gate. Before pins, no bundle had the manifest of a check. */

@@ -30,7 +30,7 @@ public record Recovery(String reason, Set<String> lost) {
         return lost.contains(EPOCH + number);
     }
 
-/** 0 if it gives up none. */
+    /** 0 if it gives up none. */
     public long latestEpochGivenUp() {
         return lost.stream()
                 .filter(name -> !lostNodes().contains(name))

@@ -47,7 +47,7 @@ public record AliasRule(Job job, StoreRule stores) {
         List<String> stated = stated(owed, "sourceAt");
         String pin = pins.get(folder);
         // A gate from before pins has held that folder against this very archive, by the tests of its day.
-        if (pin == null && !Stores.isRemote(folder) && standsUnasked(owed)) {
+        if (pin == null && !Stores.isRemote(folder) && isFromBeforePins(owed) && !hasMoved(owed)) {
             pin = A_DISK;
         }
         return Optional.of(StoreRule.Side.recorded(
@@ -67,11 +67,6 @@ public record AliasRule(Job job, StoreRule stores) {
                         + " is lost, so the archive may be its source files under other names."
                         + " Verify that job or restore its bundle, or add `separate-copy` to the archive's `assume` once you have"
                         + " checked that its files would outlast that source");
-    }
-
-    /** Whether it comes from before pins, and the archive has not moved since. Such a one needs no assumption to be audited. */
-    public boolean standsUnasked(Obligation owed) {
-        return !hasMoved(owed) && isFromBeforePins(owed);
     }
 
     public static boolean isFromBeforePins(Obligation owed) {

@@ -24,6 +24,9 @@ import shardproof.rules.custody.Doubt.Sign;
  * @param homesAtMillis when any home can last have changed
  */
 public record FormerCustody(Restored restored, Set<String> witnessed, long homesAtMillis) {
+    /** That of 0.7.0. */
+    private static final int LAST_READER = 5;
+
     /** What the job's history says of a restore. */
     public enum Restored {
         NOT_SHOWN,
@@ -139,6 +142,17 @@ public record FormerCustody(Restored restored, Set<String> witnessed, long homes
     private static boolean hasRivals(Custody custody, Obligation owed) {
         return custody.lineage(owed).stream().anyMatch(record -> record.remainder() != null)
                 && new UnmarkedRecords(custody, owed.shard()).hasRivals(owed);
+    }
+
+    /**
+     * For a ledger that has been restored. A restore by 0.7.0 wiped the history of a job without releases, so the upgrade saw no
+     * sign of it. Replay does not run this.
+     */
+    public static Custody doubtingVerdicts(Custody custody) {
+        return custody.replacing(owed ->
+                owed.isOpen() && !owed.isBlank() && owed.reader() <= LAST_READER && hasUncheckedLink(custody, owed)
+                        ? owed.amendedBy(Amendments.ofDoubts(List.of(new Doubt(Sign.POSSIBLY_REUSED, null))))
+                        : owed);
     }
 
     private static boolean hasUncheckedLink(Custody custody, Obligation owed) {

@@ -31,7 +31,9 @@ class LossBesideTableTest extends OnNotes {
         } else {
             certify();
             assertThat(refusal("--sql", "delete")).isEqualTo("released-rows-at-risk");
-            assertThat(run("check", script.getParent(), "--job", jobFile, "--shards", 0, "--json").expect(1).out())
+            assertThat(run("check", script.getParent(), "--job", jobFile, "--shards", 0, "--json")
+                            .expect(1)
+                            .out())
                     .contains("released-rows-at-risk");
         }
 

@@ -253,7 +253,9 @@ public final class Admission {
                             + String.join(",", doubtful) + " to --recover.",
                     silent.isEmpty());
         }
-        long latest = with(own, others).mapToLong(node -> node.epoch().number()).reduce(Math.max(marks.latestEpoch(), recovery.latestEpochGivenUp()), Math::max);
+        long latest = with(own, others)
+                .mapToLong(node -> node.epoch().number())
+                .reduce(Math.max(marks.latestEpoch(), recovery.latestEpochGivenUp()), Math::max);
         return new BeginEpoch(new Epoch(latest + 1, UUID.randomUUID(), cause, own.last()));
     }
 

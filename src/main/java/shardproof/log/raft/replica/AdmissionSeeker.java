@@ -1,12 +1,12 @@
 package shardproof.log.raft.replica;
 
-import org.slf4j.LoggerFactory;
 import com.google.common.collect.Comparators;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import shardproof.log.raft.Epoch;
 import shardproof.log.raft.HostedMachine;
 import shardproof.log.raft.Position;
@@ -91,7 +91,9 @@ final class AdmissionSeeker {
     void opened() {
         if (recover != null) {
             LoggerFactory.getLogger(AdmissionSeeker.class)
-                    .warn("{}: The cluster has opened without a recovery, so this node has dropped --recover.", config.name());
+                    .warn(
+                            "{}: The cluster has opened without a recovery, so this node has dropped --recover.",
+                            config.name());
         }
         poll = null;
         recover = null;
@@ -183,7 +185,9 @@ final class AdmissionSeeker {
         if (barred.isPresent()) {
             return barred.get();
         }
-        Admission.Outcome outcome = givesUpLaterEpoch(current) ? new Admission.Wait(LOOKING, false) : Admission.byPeers(config.names(), own, first, second, found);
+        Admission.Outcome outcome = givesUpLaterEpoch(current)
+                ? new Admission.Wait(LOOKING, false)
+                : Admission.byPeers(config.names(), own, first, second, found);
         inheritDoubt(second);
         if (outcome instanceof Admission.Admit(Floor floor)
                 && own.floor() == null
