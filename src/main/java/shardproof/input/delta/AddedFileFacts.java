@@ -1,4 +1,5 @@
 package shardproof.input.delta;
+import com.google.common.collect.Iterables;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static shardproof.input.table.MetadataRows.field;
@@ -80,9 +81,6 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
             } else {
                 addWidths(field, List.of(), claims);
                 addClaims(field, List.of(), statistics.of(field), records, claims, flaws);
-                if (lacksBounds(field, statistics, records)) {
-                    flaws.add(new TableFile.Flaw(field.name(), Misreading.MISSING_BOUNDS));
-                }
                 fields.add(field);
             }
         }
@@ -97,6 +95,11 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
                 others.add(partitionClaim(path, add, field, flaws).bind(field));
             }
         }
+for (TableField field : Iterables.concat(schema.binding().fields(), schema.uncompared())) {
+                if (!field.storedNames().isEmpty() && !isPartition(field) && lacksBounds(field, statistics, records)) {
+                    flaws.add(new TableFile.Flaw(field.name(), Misreading.MISSING_BOUNDS));
+                }
+}
         for (GeneratedPartition generated : schema.generated()) {
             String value = partitionValue(path, add, generated.partition(), new ArrayList<>());
             generated.addClaim(fields, value, claims);

@@ -164,7 +164,7 @@ final class DeltaTable {
                             .filter(column -> !inUtc && DeltaSchema.holdsInstants(column))
                             .map(fields::physicalName)
                             .collect(toSet()),
-                    indexed(columns, partitions),
+projection.side().notReadBy().contains(QueryEngine.DELTA_RS) ? Set.of() : indexed(columns, partitions),
                     fields.uncompared(projection, columns),
                     generated,
                     flaws);

@@ -189,12 +189,13 @@ class DeltaReadingsTest {
     }
 
     @Test
-    @KnownBug("delta-rs's pyarrow filters on an uncompared column miss the rows of files without bounds for it")
     void anUncomparedColumnNeedsBoundsToo() throws Exception {
         job = Inputs.withArchive(Inputs.job(delta.folder, "id int"), leavingOut("body"));
         ObjectNode add = delta.write("SELECT 1 AS id");
         delta.commit(protocol(), metadata(COLUMNS, "", ""), withStatistics(add, "{'minValues': {'id': 1}}"));
         assertReadsBack("none for this");
+        job = Inputs.inTable(job, TableSettings.Format.DELTA, List.of(QueryEngine.DELTA_RS));
+        assertReadsBack(null);
     }
 
     @Test
