@@ -38,5 +38,5 @@ Each listing already avoided the workers of the listing before. But a new leader
 | Always list twice. | It doubles every gate on Amazon and on file systems. |
 | **List once more if no other present worker is known to have listed a range before.** | A gate that follows a `verify` costs nothing more. The first one after a fail-over or a worker's restart costs one listing. |
 
-Another worker is still a preference: if it takes no task for 10 s, any worker gets the range. A hard rule would let one hung worker stop every gate.
+Another worker was at first only a preference, which [a faster stale worker overcame](bugs/stale-worker-outruns-the-real-store.md).
 The test is `RepeatedListingsTest.aWorkerOnAStaleCopyDoesNotBothVerifyAndRelease`.

@@ -45,12 +45,9 @@ The reader's version rose with this work. Kept plans, listings and scans all dep
 Speed was not measured. A date or timestamp in Delta gets one more pass over its stored values. A `CHAR(n)`, and a nested column with a required part, are encoded value by value. So is a UUID that has bounds, unless Spark is ruled out.
 An Iceberg table with random UUIDs is now refused by default, and so is a Delta table with NaN.
 
-## Left open
+## What the trials missed
 
-- **A generated Delta partition is not held to its expression.** Spark evaluates it in the reader's time zone, so a table that is right in one zone loses rows in any other. Checking in UTC would refuse sound tables and still pass misread ones. It needs the zone as a statement in the job.
-- **A checkpoint that drops statistics voids verdicts.** Claims are part of a file's version, because a new claim must be checked. Only claims that say nothing are left out now. Telling a dropped claim from a new one needs the old claims, of which a manifest has only a hash.
-- **A file that the listing lacks** is refused. `Store` has no request that gives one file's version.
-- **Statistics of uncompared columns** are not checked, since their values are never decoded.
+No trial altered a table, or put a struct inside a list. A tester (a model) who did both found seven more misreadings, which [the leads](leads-of-files.md#found-since) list.
 
 ## Found to be no bug
 

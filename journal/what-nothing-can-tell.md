@@ -31,16 +31,29 @@ A reviewer (a model) objected that each twin holds only for the requests that sh
 
 | Case | Proposal | Outcome |
 |---|---|---|
-| A file changes before its deletion. | Guarded deletions | [Built](bugs/overwritten-file-deleted-by-name.md) for disks and S3. It failed on MinIO, which ignores the condition. |
+| A file changes before its deletion. | Guarded deletions | [Built](bugs/overwritten-file-deleted-by-name.md) for disks and S3. MinIO ignores the condition, so the script [compares the ETags itself](bugs/minio-ignores-guarded-deletion.md) too. |
 | The export differs from the database. | Require `source.database`, or a waiver. | Without the database's address there is no request to make, and a waiver shows nothing. Such a release permits only the deletion of the export's files, which loses no row that the archive lacks. |
 | `visible-expiry` is false. | Read SeaweedFS's lifetimes. | Tried on 4.18 with one file under a `ttl` of 7 days and one without. HeadObject, GetObjectAttributes, GetObjectTagging, GetObjectRetention and the bucket's lifecycle answered alike. Only the filer's own port showed it. That is another service, whose address no job gives, so this one could be told with a new setting. |
-| `separate-copy` is false. | Times, and a canary file | Times now refuse a gateway, [also in whole seconds](bugs/gateway-with-whole-seconds.md). A canary was not tried. It needs the right to write to a side, which the manual's policy withholds so that no bug of ours can harm the data. Its absence from the other side would prove nothing, since a gateway may cache or filter. |
+| `separate-copy` is false. | Times, and a canary file | Times now refuse a gateway, [also in whole seconds](bugs/gateway-with-whole-seconds.md). A canary failed in the trial below. It would also need the right to write to a side, which the manual's policy withholds so that no bug of ours can harm the data. |
 | `complete-listing` is false, or the store hides an archive file. | Require `source.rows`, or an inventory. | Only a request for its exact name shows such a file, and nothing in the store gives the name. A count does, and the refusal already asks for one first. Requiring it would make an operator who has none count the listed files. A table's log is such an inventory, and is used as one. |
 | An endpoint answers from an older copy. | A fresh marker that each listing must show | Each page is a request of its own, and only one page holds the marker. Replicas also copy object by object, so one can have the marker and still show a deleted file. No request names the copy that answers it. |
 | The archive loses rows later. | Require versioning or Object Lock. | No request sees the future. Neither setting outlasts the loss of the bucket, disks have neither, and Object Lock forbids erasures. |
 | An old bundle is audited. | An expiry, or a counter beside the archive | An expiry would end the audits of a bundle that is still the latest. A counter needs the right to write to the archive, and a rollback of the archive takes it along. An audit with the ledger does tell. |
 | A list of keys is older than a loss. | Stamp it, and check it before a repair. | `verify` is that check, and reads only what has changed. A loss after the last check is again in the future. |
 | A skipped file's bytes change under one version. | An option to read skipped files at a release | `audit` is that option. Unchanged files that were not skipped are not read again either. |
+
+## Trials of the cures
+
+We played each cure by hand against real servers, beside the unchanged program, before building any. None of these was built.
+
+| Cure | Trial | Result |
+|---|---|---|
+| A canary for `separate-copy` | `rclone serve s3` served the source folder as the archive. | Ten seconds after a canary was written to the folder, the gateway answered 404 and did not list it, as a true copy would. A canary that was sent through the gateway did appear in the folder, but with `--read-only` it could not be sent. The test of times refused the gateway in each of three set-ups, without a write. |
+| A fresh marker against an older copy | MinIO replicated a bucket without its deletions. The archive file was deleted on the primary, and then a marker was written. | The replica listed the marker and the deleted file. Its answers to eleven kinds of request about the file and the bucket, versions and replication among them, were the same before and after the deletion. Its header `x-amz-replication-status` says `REPLICA`, but so would that of a sound archive that replication has filled. |
+| Object Lock against a later loss | An archive file on MinIO had a compliance lock until 2099, and was released. Its folder on the drive was then removed. | No version was left. The audit failed, as it does without a lock. |
+| A count against a hidden file | `OtherStoresTest` hides files in three ways on MinIO and SeaweedFS. | The count shows each. Without it, [3,770 requests](bugs/k09-minio-hides-file.md) got the same answers with and without the file. [Names are suspected again](bugs/minio-folder-names-pass.md). |
+
+Three rows rest on their argument alone, since the fact lies outside everything that the command is given: a database that the job does not name, a release after the bundle, and a loss after a list was saved.
 
 ## Cases that lose no row
 

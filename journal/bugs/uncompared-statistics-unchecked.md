@@ -8,7 +8,7 @@
 
 **Fix.** A file's details now hold the claims about its uncompared columns and fields, and a first read decodes those and checks them. Any fault there is a `read-back`, so audits still compare the rows. A column without a claim in a file is left out of that file's details, so adding one voids nothing.
 
-**What remains.** A variant or geometry cannot be decoded, so a column with one stays unchecked. A first version tried the other fields of such a struct, and a tester (a model) showed that it refused a sound table. So do Parquet's own statistics of an uncompared column of which no table claims anything.
+**What remained.** [Variants and the fields beside them](variant-claims-unchecked.md), and [Parquet's own statistics](uncompared-parquet-statistics.md), were fixed later.
 
 **Cost.** Uncompared columns with statistics are decoded, from bytes that were fetched anyway. Dropping or renaming one makes `verify` read its files again. That was not timed.
 

@@ -112,7 +112,16 @@ class WalkThroughTest {
     @Test
     void theBatchDeleteTakesExactlyTheWholeNamesOfItsList() throws Exception {
         List<String> listed = Stream.concat(
-                        Stream.of("a b", "it's", "\"q\"", "back\\slash", "x+y%20z", "<&>", "caf\u00e9", "$(touch run)", "a\u0001"),
+                        Stream.of(
+                                "a b",
+                                "it's",
+                                "\"q\"",
+                                "back\\slash",
+                                "x+y%20z",
+                                "<&>",
+                                "caf\u00e9",
+                                "$(touch run)",
+                                "a\u0001"),
                         IntStream.range(0, 1100).mapToObj(number -> "deep/er/" + number))
                 .toList();
         List<String> kept = List.of("a", "cut");

@@ -1,9 +1,9 @@
 package shardproof.input.delta;
-import com.google.common.collect.Iterables;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static shardproof.input.table.MetadataRows.field;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.math.BigDecimal;
@@ -95,11 +95,11 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
                 others.add(partitionClaim(path, add, field, flaws).bind(field));
             }
         }
-for (TableField field : Iterables.concat(schema.binding().fields(), schema.uncompared())) {
-                if (!field.storedNames().isEmpty() && !isPartition(field) && lacksBounds(field, statistics, records)) {
-                    flaws.add(new TableFile.Flaw(field.name(), Misreading.MISSING_BOUNDS));
-                }
-}
+        for (TableField field : Iterables.concat(schema.binding().fields(), schema.uncompared())) {
+            if (!field.storedNames().isEmpty() && !isPartition(field) && lacksBounds(field, statistics, records)) {
+                flaws.add(new TableFile.Flaw(field.name(), Misreading.MISSING_BOUNDS));
+            }
+        }
         for (GeneratedPartition generated : schema.generated()) {
             String value = partitionValue(path, add, generated.partition(), new ArrayList<>());
             generated.addClaim(fields, value, claims);

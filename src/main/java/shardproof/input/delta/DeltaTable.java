@@ -164,7 +164,9 @@ final class DeltaTable {
                             .filter(column -> !inUtc && DeltaSchema.holdsInstants(column))
                             .map(fields::physicalName)
                             .collect(toSet()),
-projection.side().notReadBy().contains(QueryEngine.DELTA_RS) ? Set.of() : indexed(columns, partitions),
+                    projection.side().notReadBy().contains(QueryEngine.DELTA_RS)
+                            ? Set.of()
+                            : indexed(columns, partitions),
                     fields.uncompared(projection, columns),
                     generated,
                     flaws);

@@ -22,7 +22,8 @@ public record Uncompared(List<TableField> fields, List<FieldClaim> claims) {
         for (TableField field : fields) {
             List<String> path = FieldClaim.pathOf(above, field);
             List<TableField> parts = claimed(field.children(), path, claims);
-            if ((above.isEmpty() && field.declared() != null) || claims.stream().map(FieldClaim::path).anyMatch(path::equals)) {
+            if ((above.isEmpty() && field.declared() != null)
+                    || claims.stream().map(FieldClaim::path).anyMatch(path::equals)) {
                 claimed.add(field);
             } else if (!parts.isEmpty()) {
                 claimed.add(field.with(null, parts));

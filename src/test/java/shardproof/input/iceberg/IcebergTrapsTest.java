@@ -1,5 +1,4 @@
 package shardproof.input.iceberg;
-import shardproof.common.KnownBug;
 
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -56,6 +55,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.Code;
+import shardproof.common.KnownBug;
 import shardproof.format.FileFault;
 import shardproof.format.LibraryWriter;
 import shardproof.input.Inputs;
@@ -346,9 +346,15 @@ class IcebergTrapsTest {
         create(3);
         job = Inputs.withArchive(job, new SideSettings(null, Map.of(), List.of("day", "count"), List.of()));
         List<StoredFile> before = identities();
-        iceberg.table.updateSchema().addColumn("count", Types.IntegerType.get(), Literal.of(5)).commit();
+        iceberg.table
+                .updateSchema()
+                .addColumn("count", Types.IntegerType.get(), Literal.of(5))
+                .commit();
         assertThat(identities()).isEqualTo(before);
-        iceberg.table.updateSchema().addColumn("day", Types.DateType.get(), Literal.of(5)).commit();
+        iceberg.table
+                .updateSchema()
+                .addColumn("day", Types.DateType.get(), Literal.of(5))
+                .commit();
         assertMisleadsOnlyPyiceberg("a default that is");
     }
 
@@ -356,10 +362,19 @@ class IcebergTrapsTest {
     @KnownBug("pyiceberg's filters can miss rows by the default of an uncompared field in a struct")
     void andThatOfAnUncomparedField() throws Exception {
         var nest = Types.StructType.of(optional(3, "old", Types.LongType.get()));
-        iceberg = new IcebergFolder(folder, 3, new Schema(optional(1, "id", Types.LongType.get()), optional(2, "nest", nest)), PartitionSpec.unpartitioned());
-        iceberg.append(iceberg.write("SELECT 1 AS id, {old: 5} AS nest", "FIELD_IDS {id: 1, nest: {__duckdb_field_id: 2, old: 3}}", 1));
-        iceberg.table.updateSchema().addColumn("nest", "day", Types.DateType.get(), null, Literal.of(5)).commit();
-        job = Inputs.withArchive(Inputs.job(folder, "id int"), new SideSettings(null, Map.of(), List.of("nest"), List.of()));
+        iceberg = new IcebergFolder(
+                folder,
+                3,
+                new Schema(optional(1, "id", Types.LongType.get()), optional(2, "nest", nest)),
+                PartitionSpec.unpartitioned());
+        iceberg.append(iceberg.write(
+                "SELECT 1 AS id, {old: 5} AS nest", "FIELD_IDS {id: 1, nest: {__duckdb_field_id: 2, old: 3}}", 1));
+        iceberg.table
+                .updateSchema()
+                .addColumn("nest", "day", Types.DateType.get(), null, Literal.of(5))
+                .commit();
+        job = Inputs.withArchive(
+                Inputs.job(folder, "id int"), new SideSettings(null, Map.of(), List.of("nest"), List.of()));
         assertThatThrownBy(this::rows).hasMessageContaining("a default that is");
     }
 
