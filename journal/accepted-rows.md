@@ -36,4 +36,4 @@ If accepted late rows that no verdict has seen are compacted with still later on
 Suppose that rows of an erasure have gone, a second erasure selects some of them, and the first is withdrawn. Only their sum was kept, so no digest says what should be put back.
 That would need a hash of each erased row.
 
-A loss before the first audit can still be accepted only by whole shards. A tally at the gate would add a sum by tenant to every scan, and a task for each shard that reads a part of each scan's result. That was not built or measured.
+A loss before the first audit can be accepted by tenants only [where the manifest tells them apart](finding-rows-by-tenant.md#without-a-tally). A tally at the gate would add a sum by tenant to every scan, and a task for each shard that reads a part of each scan's result. That was not built or measured.

@@ -45,3 +45,4 @@ The random operator, with an oracle that puts earlier archives back, found both 
 
 A shard without a release may gain rows, so its digest does not show a part of the erased rows. If it has gained any, the audit counts those with the verified keys, and fails if they are more than the remainder has.
 That needs the key index, and can miss them beside verified late rows. Telling them always would need the selector, which is deleted on purpose.
+[Digests have since replaced that count.](bugs/some-erased-rows-pass-as-late-ones.md)

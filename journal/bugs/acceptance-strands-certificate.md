@@ -1,13 +1,13 @@
-# An acceptance strands an earlier certificate (open)
+# An acceptance stranded an earlier certificate
 
-**Found by** the tester of the last fixes (a model).
+**Found by** a model, as a tester. Its script, `acceptance_strands_certificate`, was not kept. Of 32 orders of its steps, four showed the same symptom.
 
 **How it showed.** After a certificate, late rows, an acceptance and a release, the audit of a sound archive exited with 3. Version 0.7.0 passes it.
 
-**Cause.** Probably [the rule that unchanged files prove no outdated record](late-row-hides-loss-of-accepted-rows.md). That rule stays, since the bug before it passed a loss.
+**Cause.** One tenant was accepted while another had an unverified late row. No pick of files or keys gave the accepted rows, and the certificate's own files [no longer prove them](late-row-hides-loss-of-accepted-rows.md).
 
-**Fix.** None yet. `erase --gone --shards` clears it.
+**Fix.** Audits and verdicts [look for such a record tenant by tenant](../finding-rows-by-tenant.md).
 
-**Cost.** One more acceptance.
+**Cost.** Further reads of the shard, only while an accepted record is not found otherwise.
 
-**Test.** None yet.
+**Test.** `AcceptedTenantsTest.aCertificateOutlastsAnAcceptanceBesideAnotherTenantsLateRow` and `butNoOtherRowTakesThePlaceOfAnOwedOne`.

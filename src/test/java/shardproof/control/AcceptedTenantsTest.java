@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import shardproof.common.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 
@@ -140,6 +141,31 @@ class AcceptedTenantsTest extends OnErasures {
         }
 
         passes();
+    }
+
+    @Test
+    @KnownBug("accepted late rows are not found once they share a file with still later ones")
+    void aTopUpOutlastsTheCompactionOfAcceptedLateRows() throws Exception {
+        compactAcceptedRowsWithALaterOne();
+
+        assertThat(Site.verdicts(site.verify()).getFirst()).isEqualTo(Verdict.VERIFIED);
+    }
+
+    @Test
+    void itIsReleasedOnceTheTenantIsAcceptedAgain() throws Exception {
+        compactAcceptedRowsWithALaterOne();
+
+        gone(0);
+
+        releaseAll();
+        passes();
+    }
+
+    private void compactAcceptedRowsWithALaterOne() throws Exception {
+        acceptBesideALateRow(true);
+        writeLate(0, 5);
+        site.delete("archive/workspace=0");
+        site.write(archive(0), Row.range(0, 1, 5));
     }
 
     private void acceptBesideALateRow(boolean topUp) throws Exception {

@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 
@@ -58,23 +59,28 @@ class ErasureDuringCompactionTest extends OnErasures {
         passes(3);
     }
 
-    @Test
-    void writersInOtherShardsHoldUpNoAct() throws Exception {
-        site.verify();
-        site.deletable(0);
+    @ParameterizedTest
+    @CsvSource({"1, false", "6, true"})
+    void theWritersOfOtherShardsOrTenantsHoldUpNoAct(int written, boolean byTenant) throws Exception {
+        checkAndAudit();
         site.delete(archive(3));
-        var id = new AtomicInteger(10);
-        site.store.always(WatchedStore.Moment.AFTER_LISTING, "archive/", () -> {
-            int next = id.incrementAndGet();
-            site.write("staged-" + next, Row.range(1, next, next));
-            site.move("staged-" + next, archive(1) + "-" + next);
-        });
+        keepWriting(written);
 
-        assertThat(recorded(ask(null, true, false, 0)).rows()).isEqualTo(3);
-        assertThat(erase(tenants(0)).rows()).isEqualTo(3);
+        assertThat(recorded(byTenant ? ask(tenants(3), true, false) : ask(null, true, false, 0)).rows()).isEqualTo(3);
     }
 
     @Test
+    void norDoAnyHoldUpOneThatAcceptsNoLoss() throws Exception {
+        checkAndAudit();
+        site.write(archive(0) + "-4", Row.range(0, 4, 4));
+        keepWriting(0);
+
+        assertThat(recorded(ask(null, true, false, 0)).obligations()).isNotEmpty();
+        assertThat(erase(tenants(0)).rows()).isGreaterThan(4);
+    }
+
+    
+@Test
     void aMountThatHoldsOnlyTheSelectedRowsIsMissedByItsPlace() throws Exception {
         var mounted = new Place("/ (ext4) + " + site.path("archive/workspace=3") + " (xfs)");
         site.store.places.put(site.path("archive") + "/", mounted);
@@ -90,6 +96,21 @@ class ErasureDuringCompactionTest extends OnErasures {
 
         assertThat(ledger().hasOpenErasures()).isTrue();
         recorded(withdraw(mistake));
+    }
+
+    private void checkAndAudit() throws InterruptedException {
+        site.verify();
+        site.check(0, null);
+        passes();
+    }
+
+    private void keepWriting(int tenant) {
+        var id = new AtomicInteger(10);
+        site.store.always(WatchedStore.Moment.AFTER_LISTING, "archive/", () -> {
+            int next = id.incrementAndGet();
+            site.write("staged-" + next, Row.range(tenant, next, next));
+            site.move("staged-" + next, archive(tenant) + "-" + next);
+        });
     }
 
     private void hideFromOneListing() throws IOException {

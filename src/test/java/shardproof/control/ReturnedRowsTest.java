@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import shardproof.common.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 
@@ -204,6 +205,58 @@ class ReturnedRowsTest extends OnErasures {
         site.delete(archive(1));
 
         passes();
+        passes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateRowPassesBesideAHalfDoneErasureOrAfterAnAcceptedLoss(boolean accepted) throws Exception {
+        check();
+        if (accepted) {
+            site.write(archive(0), Row.range(0, 2, 3));
+            recorded(ask(null, true, false, 0));
+        }
+        eraseTenantThree();
+        site.write(archive(3) + "-more", Row.range(3, 9, 9));
+        if (!accepted) {
+            site.write(archive(6), Row.range(6, 1, 1));
+            erase(matching("body", "body 0/1", "body 0/2"));
+            site.write(archive(0), Row.range(0, 3, 3));
+            site.write(archive(0) + "-rewritten", Row.range(0, 2, 2));
+        }
+        assertThat(finding()).isEqualTo("0 VERIFIED");
+
+        site.write(archive(3) + "-more", Row.range(3, 1, 1));
+
+        assertThat(finding()).isEqualTo("0 released-rows-differ");
+    }
+
+    @Test
+    @KnownBug("in a shard without a release, an erased row that never passed the gate can come back as a late one")
+    void anErasedRowThatWasNeverOwedIsToldFromALateOneToo() throws Exception {
+        check();
+        site.write(archive(3), Row.range(3, 1, 4));
+        eraseTenantThree();
+
+        site.write(archive(3), Row.range(3, 4, 4));
+
+        assertThat(finding()).isNotEqualTo("0 VERIFIED");
+    }
+
+    @Test
+    void aCheckedTopUpWhoseRowWasRedactedIsReleasedOnceItsExportIsRedactedToo() throws Exception {
+        releaseAll();
+        writeLate(0, 4);
+        site.verify();
+        site.check(0, null);
+        erase(setting(matching("id", 4), "body", null));
+        List<Row> redacted = List.of(Row.of(0, 4).withBody(null));
+        site.write(archive(0) + "-4", redacted);
+        assertThat(Site.reason(site.verify(), 0)).contains("in the export too");
+
+        site.write(Site.source(0) + "-4", redacted);
+
+        releaseAll();
         passes();
     }
 

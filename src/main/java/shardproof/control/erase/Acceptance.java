@@ -1,5 +1,6 @@
 package shardproof.control.erase;
 
+import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -145,18 +146,27 @@ final class Acceptance {
                         }));
     }
 
-    /** Whether a later look shows the same rows in the shards that have been accepted. */
-    CompletableFuture<Boolean> isBorneOutBy(ScannedArchive later) {
-        List<Integer> shards = custody.open().stream()
-                .filter(owed -> total.obligations.contains(owed.id()))
-                .flatMap(owed -> presentShardsOf(owed).stream())
-                .distinct()
-                .toList();
-        return Futures.each(
-                        shards,
-                        shard -> scanned.rowsOf(shard, SelectedSums.NONE)
-                                .thenCombine(later.rowsOf(shard, SelectedSums.NONE), Digest::equals))
+    /** Whether a later look shows the same rows in the accepted shards. Where none is given up, it may show further ones. */
+    CompletableFuture<Boolean> areShardsBorneOutBy(ScannedArchive later) {
+        Set<Integer> losing = shardsOf(total.losing);
+return Futures.each(shardsOf(total.obligations), shard -> scanned.rowsOf(shard, SelectedSums.NONE)
+                        .thenCombine(later.rowsOf(shard, SelectedSums.NONE), (then, now) -> now.equals(then)
+                                || (now.count() > then.count() && !losing.contains(shard))))
                 .thenApply(same -> !same.contains(false));
+    }
+
+    /** Whether the same rows would be owed if the tenants were accepted as a later look shows them. */
+    CompletableFuture<Boolean> areTenantsBorneOutBy(ScannedArchive later, List<String> tenants) {
+        var again = new Subtraction(true);
+        return new Acceptance(later, again, moved, List.of())
+                .ofTenants(tenants)
+                .thenApply(done -> again.owedRows().equals(total.owedRows()));
+    }
+
+    private Set<Integer> shardsOf(Set<String> obligations) {
+        return obligations.stream()
+                .flatMap(id -> presentShardsOf(requireNonNull(custody.find(id))).stream())
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** By the id of each open obligation whose scope has any of the tenants. */

@@ -123,7 +123,7 @@ public record Erasing(
         }
         if (attempt > MAX_ATTEMPTS) {
             throw new UnavailableException(
-                    "the archive or its obligations keep changing, so nothing is recorded; try again");
+                    "the archive or its obligations keep changing, so nothing is recorded; pause its writers, and try again");
         }
         var log = new ErasureLog(turns.session(request.job().name()));
         var total = new Subtraction(request.dryRun());
@@ -195,10 +195,14 @@ public record Erasing(
         return look(request.job().name(), caller, !request.dryRun(), (scanned, look) -> {
             total.fence = scanned.fence();
             return Acceptance.of(scanned, total)
-                    .thenCompose(acceptance -> (selection == null
-                                    ? acceptance.ofShards(request.shards())
-                                    : acceptance.ofTenants(Lists.transform(selection.lines(), List::getFirst)))
-                            .thenCompose(taken -> look.confirm(scanned, acceptance::isBorneOutBy)));
+                    .thenCompose(acceptance -> {
+                if (selection == null) {
+                    return acceptance.ofShards(request.shards()).thenCompose(taken -> look.confirm(scanned, acceptance::areShardsBorneOutBy));
+                }
+                List<String> tenants = Lists.transform(selection.lines(), List::getFirst);
+                return acceptance.ofTenants(tenants)
+                        .thenCompose(taken -> look.confirm(scanned, later -> acceptance.areTenantsBorneOutBy(later, tenants)));
+            });
         });
     }
 

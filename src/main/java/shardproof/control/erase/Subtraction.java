@@ -111,6 +111,11 @@ final class Subtraction {
                 .forEach(id -> refusals.add(ErasureRule.withoutValues(id)));
     }
 
+    /** Names the rows of its remainders, without the late rows that are only admitted beside those. */
+    Set<String> owedRows() {
+        return remainders.stream().filter(heir -> heir.remainder() != null).map(Heir::rowsId).collect(Collectors.toSet());
+    }
+
     /** See {@link Erasure#waitsFor}. */
     Set<String> waitsFor() {
         return Sets.intersection(overlapping, begun);

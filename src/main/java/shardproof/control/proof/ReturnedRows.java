@@ -95,7 +95,7 @@ final class ReturnedRows {
     private CompletableFuture<OwedRows.Erased> beside(ProofTask.Pick owed, SourceKeys keys, List<Provable> lineage) {
         Provable first = lineage.getFirst();
         ProofTask.Reading reading = owed.reading();
-        var keyed = new ProofTask.Pick(reading, null, files.keys(keys, false), owed.erased());
+        var keyed = new ProofTask.Pick(reading, null, files.keys(keys, false), erasures.selectors());
         return areKept(keys, reading, first)
                 .thenCompose(kept -> !kept
                         ? completedFuture(OwedRows.Erased.UNTOLD)
@@ -108,7 +108,7 @@ final class ReturnedRows {
                             }
                             // Accepted rows may have other keys, and then only their files tell them from the late
                             // ones.
-                            return sum(new ProofTask.Pick(reading, owed.only(), keyed.keys(), owed.erased()), first)
+                            return sum(new ProofTask.Pick(reading, owed.only(), keyed.keys(), keyed.erased()), first)
                                     .thenApply(own -> owed.only() != null && own.equals(rows)
                                             ? OwedRows.Erased.GONE
                                             : OwedRows.Erased.BACK);

@@ -1,5 +1,6 @@
 package shardproof.control.verify;
 
+import shardproof.rules.custody.AdviceRule;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -278,7 +279,7 @@ final class TopUpStage {
     }
 
     /** An extra key is one of the base that shares a short fingerprint with a later one. */
-    private static String whyNot(DrillDown.Outcome outcome) {
+    private String whyNot(DrillDown.Outcome outcome) {
         List<String> keys = outcome.listed().stream()
                 .filter(offender -> offender.kind() != Offender.Kind.EXTRA)
                 .limit(KEYS_IN_REASON)
@@ -288,6 +289,7 @@ final class TopUpStage {
                 + (keys.isEmpty()
                         ? "the archive's other rows are not exactly the owed ones"
                         : String.join(", ", keys)
-                                + ", so add any missing row to the archive, but overwrite none, since a released row may have the same key");
+                                + ", so add any missing row to the archive, but overwrite none, since a released row may have the same key"
+ + (AdviceRule.hasErased(job.custody()) ? ". If a row was erased on purpose, erase it in the export too" : ""));
     }
 }

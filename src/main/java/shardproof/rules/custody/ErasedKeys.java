@@ -1,5 +1,6 @@
 package shardproof.rules.custody;
 
+import java.util.stream.Stream;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import java.util.List;
@@ -51,11 +52,13 @@ public record ErasedKeys(Custody custody, int shard) {
                 > 1;
     }
 
-    /** No verdict need have seen the rows that an acceptance has added. */
+    /** No index has the keys of rows that an acceptance has added. More rows than any obligation had show that there were some. */
     private boolean mayHaveErasedAcceptedRows() {
         return custody.lineage(custody.open(shard)).stream()
                 .filter(TopUpRule::wasAccepted)
                 .flatMap(record -> ((Heir) record).former().stream())
-                .anyMatch(rows -> custody.of(shard).stream().noneMatch(owed -> rows.equals(owed.digest())));
+                .anyMatch(rows -> custody.of(shard).stream()
+                        .flatMap(owed -> Stream.ofNullable(owed.digest()))
+                        .allMatch(owed -> owed.count() < rows.count()));
     }
 }
