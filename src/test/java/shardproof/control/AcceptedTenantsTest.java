@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import shardproof.common.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 
@@ -13,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.Code;
 import shardproof.common.Json;
+import shardproof.common.KnownBug;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
 import shardproof.job.MatchFile;

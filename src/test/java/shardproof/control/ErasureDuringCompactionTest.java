@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.certificate.ActRecord;
 import shardproof.common.Code;
@@ -66,7 +66,9 @@ class ErasureDuringCompactionTest extends OnErasures {
         site.delete(archive(3));
         keepWriting(written);
 
-        assertThat(recorded(byTenant ? ask(tenants(3), true, false) : ask(null, true, false, 0)).rows()).isEqualTo(3);
+        assertThat(recorded(byTenant ? ask(tenants(3), true, false) : ask(null, true, false, 0))
+                        .rows())
+                .isEqualTo(3);
     }
 
     @Test
@@ -79,8 +81,7 @@ class ErasureDuringCompactionTest extends OnErasures {
         assertThat(erase(tenants(0)).rows()).isGreaterThan(4);
     }
 
-    
-@Test
+    @Test
     void aMountThatHoldsOnlyTheSelectedRowsIsMissedByItsPlace() throws Exception {
         var mounted = new Place("/ (ext4) + " + site.path("archive/workspace=3") + " (xfs)");
         site.store.places.put(site.path("archive") + "/", mounted);

@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import shardproof.common.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 
@@ -13,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.certificate.ActRecord;
+import shardproof.common.KnownBug;
 import shardproof.job.Selection;
 
 /** Erased rows never pass for late ones or become owed again, however well the counts agree. */

@@ -105,7 +105,7 @@ public final class AuditStage {
         return gone.thenAccept(found -> vanished = found)
                 .thenCompose(listed -> proofs)
                 .thenCompose(archive -> look(sides, archive))
-                .thenAccept(found -> seen = isAnyWithdrawn(found.custody(), session.state()) ? null : found)
+                .thenAccept(found -> seen = isAnyWithdrawn(found.custody()) ? null : found)
                 .exceptionally(failure -> {
                     if (TaskFailedException.of(failure) instanceof Result.Refused refused
                             && !LiveArchive.fileVanished(refused)) {
@@ -178,9 +178,8 @@ public final class AuditStage {
             shards.addAll(vanished.keySet());
             shards.addAll(unknownShards());
         }
-        String ending = note == null && isAnyWithdrawn(custody, kept())
-                ? "an erasure has been withdrawn meanwhile; audit again"
-                : note;
+        String ending =
+                note == null && isAnyWithdrawn(custody) ? "an erasure has been withdrawn meanwhile; audit again" : note;
         List<Finding> findings = shards.stream()
                 .map(shard ->
                         AuditRule.withheld(finding(shard, custody, audit.wholeJob(), note), runner.doubt(), ending))
@@ -236,8 +235,8 @@ public final class AuditStage {
     }
 
     /** Whether the examined remainders no longer stand in. A temporary job keeps those that it began with. */
-    private static boolean isAnyWithdrawn(Custody examined, JobState job) {
-        var rule = new WithdrawalRule(List.of(job.custody()));
+    private boolean isAnyWithdrawn(Custody examined) {
+        var rule = new WithdrawalRule(List.of(session.state().custody()));
         return examined.erasures().stream()
                 .anyMatch(each -> rule.repeatedBy(List.of(each.id())).isPresent());
     }

@@ -1,6 +1,5 @@
 package shardproof.control.erase;
 
-import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -17,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -149,9 +149,13 @@ final class Acceptance {
     /** Whether a later look shows the same rows in the accepted shards. Where none is given up, it may show further ones. */
     CompletableFuture<Boolean> areShardsBorneOutBy(ScannedArchive later) {
         Set<Integer> losing = shardsOf(total.losing);
-return Futures.each(shardsOf(total.obligations), shard -> scanned.rowsOf(shard, SelectedSums.NONE)
-                        .thenCombine(later.rowsOf(shard, SelectedSums.NONE), (then, now) -> now.equals(then)
-                                || (now.count() > then.count() && !losing.contains(shard))))
+        return Futures.each(
+                        shardsOf(total.obligations),
+                        shard -> scanned.rowsOf(shard, SelectedSums.NONE)
+                                .thenCombine(
+                                        later.rowsOf(shard, SelectedSums.NONE),
+                                        (then, now) -> now.equals(then)
+                                                || (now.count() > then.count() && !losing.contains(shard))))
                 .thenApply(same -> !same.contains(false));
     }
 

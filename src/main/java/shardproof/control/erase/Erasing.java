@@ -194,14 +194,17 @@ public record Erasing(
         Selection selection = request.selection();
         return look(request.job().name(), caller, !request.dryRun(), (scanned, look) -> {
             total.fence = scanned.fence();
-            return Acceptance.of(scanned, total)
-                    .thenCompose(acceptance -> {
+            return Acceptance.of(scanned, total).thenCompose(acceptance -> {
                 if (selection == null) {
-                    return acceptance.ofShards(request.shards()).thenCompose(taken -> look.confirm(scanned, acceptance::areShardsBorneOutBy));
+                    return acceptance
+                            .ofShards(request.shards())
+                            .thenCompose(taken -> look.confirm(scanned, acceptance::areShardsBorneOutBy));
                 }
                 List<String> tenants = Lists.transform(selection.lines(), List::getFirst);
-                return acceptance.ofTenants(tenants)
-                        .thenCompose(taken -> look.confirm(scanned, later -> acceptance.areTenantsBorneOutBy(later, tenants)));
+                return acceptance
+                        .ofTenants(tenants)
+                        .thenCompose(taken ->
+                                look.confirm(scanned, later -> acceptance.areTenantsBorneOutBy(later, tenants)));
             });
         });
     }

@@ -113,7 +113,10 @@ final class Subtraction {
 
     /** Names the rows of its remainders, without the late rows that are only admitted beside those. */
     Set<String> owedRows() {
-        return remainders.stream().filter(heir -> heir.remainder() != null).map(Heir::rowsId).collect(Collectors.toSet());
+        return remainders.stream()
+                .filter(heir -> heir.remainder() != null)
+                .map(Heir::rowsId)
+                .collect(Collectors.toSet());
     }
 
     /** See {@link Erasure#waitsFor}. */

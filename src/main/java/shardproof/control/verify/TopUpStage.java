@@ -1,6 +1,5 @@
 package shardproof.control.verify;
 
-import shardproof.rules.custody.AdviceRule;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -31,6 +30,7 @@ import shardproof.rules.Release;
 import shardproof.rules.RemainingSource;
 import shardproof.rules.Rereading;
 import shardproof.rules.TopUp;
+import shardproof.rules.custody.AdviceRule;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.TopUpRule;
@@ -290,6 +290,8 @@ final class TopUpStage {
                         ? "the archive's other rows are not exactly the owed ones"
                         : String.join(", ", keys)
                                 + ", so add any missing row to the archive, but overwrite none, since a released row may have the same key"
- + (AdviceRule.hasErased(job.custody()) ? ". If a row was erased on purpose, erase it in the export too" : ""));
+                                + (AdviceRule.hasErased(job.custody())
+                                        ? "; if a row was erased on purpose, erase it in the export too"
+                                        : ""));
     }
 }

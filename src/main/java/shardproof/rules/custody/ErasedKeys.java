@@ -1,10 +1,10 @@
 package shardproof.rules.custody;
 
-import java.util.stream.Stream;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import shardproof.reconcile.SourceKeys;
 import shardproof.rules.Decision;
 

@@ -127,7 +127,7 @@ public final class ErasureRule {
         return new Refusal(
                 Code.RELEASED_ROWS_DIFFER,
                 "the archive does not hold the rows of " + ObligationText.describe(owed)
-                        + ". If they were compacted with late rows, verify those first. Otherwise audit that job and put back what is lost,"
+                        + ". If they were compacted with late rows, verify those first; otherwise audit that job and put back what is lost,"
                         + " or accept what has happened with "
                         + ActAdvice.accept(List.of(owed.shard()))
                         + (owed.kind() == Obligation.Kind.RELEASE
