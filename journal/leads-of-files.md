@@ -38,4 +38,14 @@ Readers and testers (models) listed these doubts about 0.7.0. This is what becam
 - pyiceberg misreads [a NULL list of structs](bugs/iceberg-null-list-of-structs.md), [a partition of zero](bugs/iceberg-zero-partition-is-null.md), [some defaults](bugs/iceberg-default-filter.md) and [narrow bounds](bugs/iceberg-widened-int-filter-fails.md).
 - delta-rs misreads [a changed struct in a list](bugs/delta-list-struct-gains-field.md), [missing bounds](bugs/delta-column-without-statistics.md) and [a reused name](bugs/delta-reused-name-filter.md).
 - [A key with a control character stopped the deletion](bugs/control-character-stops-deletion.md).
+- [Three more tables](bugs/three-tables-fail-one-engine.md) make one engine fail, and are open.
 - [A renaming stopped audits](bugs/evolved-table-stops-audits.md).
+
+## The first testers' scripts
+
+Of the 28 scripts on files and tables, 27 held, and so did 27 of their controls.
+
+- `rot_seen_by_audit_stops_no_release` [takes requests about the bucket for reads of its file](bugs/rot-seen-by-audit-stops-no-release.md). A copy that waits for a real read held twice, and so did its control.
+- The control of `delta_exists_default` adds a column, which is [now refused for delta-rs](bugs/delta-column-without-statistics.md). With `notReadBy: [delta-rs]`, the script and its control hold. `DeltaReadingsTest.aFieldsDeclarationIsHeldToItsRows` keeps both of its cases.
+
+The fuzzer ran 872,406 inputs in five minutes on two cores, without a failure.

@@ -12,4 +12,6 @@
 
 **Also tried.** A `.crc` whose list of files lacks one misled neither engine.
 
+**A gap.** A hint without `parts` passed beside a checkpoint in two, on which delta-rs fails. A tester (a model) found that with `hint.py`, and no parts now mean one.
+
 **Test.** `CheckpointHintTest`

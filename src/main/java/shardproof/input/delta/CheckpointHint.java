@@ -49,7 +49,7 @@ record CheckpointHint(String path, JsonNode stated) {
         boolean copiesThis = files.getFirst()
                 .path()
                 .endsWith("/" + copy.path("path").asString("").replaceFirst(".*/", ""));
-        if ((stated.hasNonNull("parts") && stated.path("parts").asLong(0) != files.size())
+        if ((stated.hasNonNull("parts") ? stated.path("parts").asLong(0) : 1) != files.size()
                 || !CheckpointSchema.shows(
                         stated.path("checkpointSchema"), state.checkpointProtocol(), !copy.isObject())
                 || (copiesThis && !state.isCopiedIn(table, path, copy))) {

@@ -1,6 +1,7 @@
 package shardproof.input.delta;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.input.delta.DeltaFolder.COLUMNS;
 import static shardproof.input.delta.DeltaFolder.json;
 import static shardproof.input.delta.DeltaFolder.metadata;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.common.Code;
+import shardproof.common.KnownBug;
 import shardproof.input.Inputs;
 import shardproof.job.Job;
 import tools.jackson.databind.node.ObjectNode;
@@ -72,6 +74,31 @@ class CheckpointHintTest {
         writeWithSidecar(protocol("v2Checkpoint", "deletionVectors"));
         assertThat(new Inputs(job, Inputs.LOCAL).refusal(DeltaFolder.input(job)))
                 .isEqualTo(Code.TABLE_DAMAGED);
+    }
+
+    @Test
+    void aHintWithoutPartsMeansOne() throws Exception {
+        writeTwoParts();
+        expect(true, json("{'version': 1, 'parts': 2}").toString());
+        expect(false, json("{'version': 1}").toString());
+    }
+
+    @Test
+    @KnownBug("delta-rs cannot open a table whose hint names the other of a version's two checkpoints")
+    void aHintMustFitEachCheckpointOfItsVersion() throws Exception {
+        writeTwoParts();
+        delta.checkpoint(".checkpoint.parquet", List.of(protocol("v2Checkpoint"), metadata(COLUMNS, "", ""), add));
+        Files.writeString(
+                delta.folder.resolve("_delta_log/_last_checkpoint"),
+                json("{'version': 1, 'parts': 2}").toString());
+        assertThatThrownBy(DeltaFolder.input(job)::snapshot).hasMessageContaining("_last_checkpoint");
+    }
+
+    private void writeTwoParts() throws IOException {
+        delta.checkpoint(
+                ".checkpoint.0000000001.0000000002.parquet",
+                List.of(protocol("v2Checkpoint"), metadata(COLUMNS, "", "")));
+        delta.checkpoint(".checkpoint.0000000002.0000000002.parquet", List.of(add));
     }
 
     /** Returns the hint that Spark would write. */

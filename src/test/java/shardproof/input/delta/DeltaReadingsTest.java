@@ -199,6 +199,17 @@ class DeltaReadingsTest {
     }
 
     @Test
+    @KnownBug("delta-rs fails on a negative decimal in an uncompared partition")
+    void anUncomparedPartitionMustBeReadable() throws Exception {
+        job = Inputs.withArchive(Inputs.job(delta.folder, "id int"), leavingOut("body"));
+        delta.commit(
+                protocol(),
+                metadata(COLUMNS.replace("string", "decimal(9,2)"), "'body'", ""),
+                with(delta.write("SELECT 1 AS id"), "'partitionValues': {'body': '-70.50'}"));
+        assertReadsBack("negative");
+    }
+
+    @Test
     void commitsThatWouldExhaustTheHeapAreRefusedUntilACheckpoint() throws Exception {
         ObjectNode add = delta.write("SELECT 1 AS id");
         commit("'string'", add);

@@ -379,6 +379,22 @@ class IcebergTrapsTest {
     }
 
     @Test
+    @KnownBug("pyiceberg's filters fail on a widened partition column without bounds")
+    void aWidenedPartitionMayNotKeepItsNarrowSummary() throws Exception {
+        var schema =
+                new Schema(optional(1, "id", Types.IntegerType.get()), optional(2, "body", Types.StringType.get()));
+        iceberg = new IcebergFolder(
+                folder,
+                2,
+                schema,
+                PartitionSpec.builderFor(schema).identity("id").build());
+        iceberg.append(iceberg.write("SELECT 1 AS id, 'b' AS body", IDS, 1).withPartitionPath("id=1"));
+        iceberg.table.updateSchema().updateColumn("id", Types.LongType.get()).commit();
+        job = Inputs.job(folder, "id int", "body string");
+        assertThatThrownBy(this::rows).hasMessageContaining("narrower");
+    }
+
+    @Test
     void aWidenedColumnMayNotKeepItsNarrowBounds() throws Exception {
         Map<Integer, ByteBuffer> narrow = Map.of(1, Conversions.toByteBuffer(Types.IntegerType.get(), 1));
         iceberg(2)
