@@ -9,19 +9,19 @@ import shardproof.reconcile.Offender;
 import shardproof.rules.Decision;
 import shardproof.rules.custody.AdviceRule;
 
-/** Why a job's lists of keys must say to keep rows, where no obligation tells. {@link JobState} explains the fields. */
+/** Why a job's lists of keys must say to keep rows, where no obligation tells. {@link JobState} explains the fields. Its texts are part of the ledger's format. */
 final class KeepAdvice {
     /** Beyond this many, every extra key is to be kept. */
     private static final int MAX_MISPLACED_VALUES = 10_000;
 
-    private static final String MANY_MISPLACED =
+    static final String MANY_MISPLACED =
             "many source rows have been reported as misplaced, and may have been purged";
-    private static final String KEEP_EXTRA_ROWS =
+    static final String KEEP_EXTRA_ROWS =
             "an extra row may be the only copy of one that was once VERIFIED, so keep it";
-    private static final String KEEP_ALTERED_ROWS =
+    static final String KEEP_ALTERED_ROWS =
             "an altered row in the archive may be the only copy of a released one, so keep it";
 
-    private static final String KEEP_LISTED_ROWS =
+    static final String KEEP_LISTED_ROWS =
             "a listed row in the archive may be the only copy of a released one, so keep it";
 
     Set<String> misplacedValues;

@@ -1,5 +1,7 @@
 package shardproof.cli;
 
+import java.io.StringWriter;
+import java.io.PrintWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -40,6 +42,21 @@ class OffendersCommandTest {
             assertThat(csv.out()).contains(file, line.at("/key/document_id").asString());
             assertThat(explain(site, line).out()).contains(file).doesNotContain("differ");
         }
+    }
+
+    @Test
+    void itStopsOnceNobodyReadsItsOutput() {
+        Site site = Site.generate(root, "--damage", 1, "--kinds", "missing,extra");
+        String job = site.job().toString();
+        String state = "--state=" + root.resolve("own");
+        Result.run("verify", job, state).expect(1);
+        var closed = new PrintWriter(new StringWriter());
+        closed.close();
+        var err = new StringWriter();
+
+        assertThat(Main.run(closed, new PrintWriter(err), "offenders", job, state)).isEqualTo(4);
+
+        assertThat(err.toString().lines()).containsExactly("shardproof: standard output could not be written");
     }
 
     @Test

@@ -1,5 +1,9 @@
 package shardproof.load;
 
+import shardproof.common.KnownBug;
+import java.util.function.Supplier;
+import com.google.common.base.Preconditions;
+import com.google.common.base.Suppliers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
@@ -21,6 +25,17 @@ import shardproof.worker.TaskContext;
 
 @Tag("slow")
 class ControlPlaneLoadTest {
+    @TempDir
+    static Path yearsFolder;
+
+    private static final Supplier<YearsLoad> YEARS = Suppliers.memoize(() -> {
+        var load = new YearsLoad();
+        String sizes = "--workers=8 --jobs=3 --files=750000 --shards=4 --live-shards=20 --wave=2 --only-counts";
+        int status = new CommandLine(load).execute(ObjectArrays.concat("--dir=" + yearsFolder, sizes.split(" ")));
+        Preconditions.checkState(status == 0, "the load exited with %s", status);
+        return load;
+    });
+
     @Test
     void aSmallFleetGetsItsVerdictsInFewEntriesAndChecksShareListings(@TempDir Path folder) {
         var load = new ControlPlaneLoad();
@@ -54,12 +69,8 @@ class ControlPlaneLoadTest {
     }
 
     @Test
-    void aWaveIsReleasedBesideOtherJobsWhileItsArchiveTakesWritesAndARestartRepeatsNoScan(@TempDir Path folder) {
-        var load = new YearsLoad();
-        String sizes = "--workers=8 --jobs=3 --files=750000 --shards=4 --live-shards=20 --wave=2 --only-counts";
-
-        assertThat(new CommandLine(load).execute(ObjectArrays.concat("--dir=" + folder, sizes.split(" "))))
-                .isZero();
+    void aWaveIsReleasedBesideOtherJobsWhileItsArchiveTakesWritesAndARestartRepeatsNoScan() {
+        YearsLoad load = YEARS.get();
 
         assertThat(load.figures.get("scans for a repair after the restart").intValue())
                 .isOne();
@@ -74,6 +85,13 @@ class ControlPlaneLoadTest {
                         - ofOthers)
                 .isBetween(60, 400);
         assertThat(load.figures.get("tasks for the wave's release").intValue()).isLessThan(150);
+    }
+
+    @Test
+    @KnownBug("a gate lists its own stores three times, and other tables' archives too")
+    void thatReleaseTakesNoMoreRequestsThanOneListingNeeds() {
+        assertThat(YEARS.get().figures.get("listing and probing requests for the wave's release").intValue())
+                .isBetween(60, 250);
     }
 
     @ParameterizedTest
