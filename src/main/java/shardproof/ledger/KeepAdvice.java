@@ -14,10 +14,8 @@ final class KeepAdvice {
     /** Beyond this many, every extra key is to be kept. */
     private static final int MAX_MISPLACED_VALUES = 10_000;
 
-    static final String MANY_MISPLACED =
-            "many source rows have been reported as misplaced, and may have been purged";
-    static final String KEEP_EXTRA_ROWS =
-            "an extra row may be the only copy of one that was once VERIFIED, so keep it";
+    static final String MANY_MISPLACED = "many source rows have been reported as misplaced, and may have been purged";
+    static final String KEEP_EXTRA_ROWS = "an extra row may be the only copy of one that was once VERIFIED, so keep it";
     static final String KEEP_ALTERED_ROWS =
             "an altered row in the archive may be the only copy of a released one, so keep it";
 

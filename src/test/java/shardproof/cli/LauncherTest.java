@@ -158,6 +158,11 @@ class LauncherTest {
         launcher.environment().merge("PATH", javaBin.toString(), (path, first) -> first + ":" + path);
         launcher.environment().put("JAVA_HOME", root.toString());
         launcher.environment().put("LC_ALL", "POSIX");
+        launcher.environment()
+                .put(
+                        "BASH_ENV",
+                        Files.writeString(root.resolve("env"), "export LC_ALL=C\n")
+                                .toString());
         launcher.environment().put("SHARDPROOF_JAVA_OPTS", "-Dextra=* -XX:+UseLargePages");
         assertThat(Result.of(launcher).expect(0).out().lines()).hasSize(2).endsWith("UTF-8 * ");
     }

@@ -1,10 +1,10 @@
 package shardproof.cli;
 
-import java.io.StringWriter;
-import java.io.PrintWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -54,7 +54,8 @@ class OffendersCommandTest {
         closed.close();
         var err = new StringWriter();
 
-        assertThat(Main.run(closed, new PrintWriter(err), "offenders", job, state)).isEqualTo(4);
+        assertThat(Main.run(closed, new PrintWriter(err), "offenders", job, state))
+                .isEqualTo(4);
 
         assertThat(err.toString().lines()).containsExactly("shardproof: standard output could not be written");
     }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import shardproof.api.FullList;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
@@ -78,6 +79,17 @@ class FullListBesideAuditsTest extends OnSite {
 
         assertThat(end(list)).isEmpty();
         assertThat(release.join().refusal()).isNull();
+    }
+
+    @Test
+    @Timeout(120)
+    void suchAListHoldsUpNoGateOnceItHasEndedAfterAnAudit() {
+        FullList list = site.call(new Request.ListOffenders("notes", request.generations(), true))
+                .list();
+        site.finish(site.start(true, false));
+        assertThat(end(list)).isEmpty();
+
+        assertThat(site.release(1, null).refusal()).isNull();
     }
 
     private Map<Integer, Refusal> end(FullList list) {

@@ -1,21 +1,21 @@
 package shardproof.load;
 
-import shardproof.common.KnownBug;
-import java.util.function.Supplier;
-import com.google.common.base.Preconditions;
-import com.google.common.base.Suppliers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Preconditions;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ObjectArrays;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
+import shardproof.common.KnownBug;
 import shardproof.job.FileRole;
 import shardproof.manifest.Span;
 import shardproof.store.PathRange;
@@ -90,7 +90,10 @@ class ControlPlaneLoadTest {
     @Test
     @KnownBug("a gate lists its own stores three times, and other tables' archives too")
     void thatReleaseTakesNoMoreRequestsThanOneListingNeeds() {
-        assertThat(YEARS.get().figures.get("listing and probing requests for the wave's release").intValue())
+        assertThat(YEARS.get()
+                        .figures
+                        .get("listing and probing requests for the wave's release")
+                        .intValue())
                 .isBetween(60, 250);
     }
 

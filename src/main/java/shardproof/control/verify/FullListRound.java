@@ -94,7 +94,7 @@ final class FullListRound {
             Function<ListingSnapshot, CompletableFuture<FullList.Answer>> step) {
         if (overtaken) {
             // A ticket runs out during a long join, so each listing takes one.
-            session.precedence.ticket(() -> !session.leases.isInUse(id)).overtaken();
+            session.precedence.ticket(this::isOver).overtaken();
         }
         return detector.survey(tables -> tables.afresh(List.copyOf(generations.keySet())))
                 .thenCompose(surveyed -> detector.listAndRecord(List.of(), ChangeDetector.Scope.ALL, caller.name()))
@@ -102,6 +102,14 @@ final class FullListRound {
                     refusals.putAll(FullLists.refusals(session.state(), generations));
                     return unlessRefused(() -> step.apply(listing));
                 });
+    }
+
+    /** An audit hands the lease to a later session. */
+    private boolean isOver() {
+        return session.ofJob
+                .apply(session.job.name())
+                .filter(present -> present.leases.isInUse(id))
+                .isEmpty();
     }
 
     private CompletableFuture<FullList.Answer> unlessRefused(Supplier<CompletableFuture<FullList.Answer>> step) {
