@@ -10,4 +10,4 @@
 
 **Cost.** A node needs 1 MB of room in its temporary folder to start.
 
-**Test.** `NodeStartTest`.
+**Test.** `NodeStartTest`. The worker's script did not end within 200 s after the fix. It fills the folder before the worker starts, and restarts no node. The other script was not run again.

@@ -8,6 +8,8 @@
 
 **Fix.** `Stalls` has the clock. It counts the worker's own wait, and is read every second. While rows are being read, each running task gets one attempt past the limit. A round whose only decisions are outages records them without a further listing.
 
+**Left.** The S3 client still has a clock of its own, which sets a worker aside. Just removing it made `OutageTest` time out, since that test shortens the limit through the client's policy. Passing the limit to the leader in each report of a stall passed that test, but was not tried further.
+
 **Cost.** None.
 
 **Test.** `SchedulerTest.theTenMinutesIncludeAWorkersOwnWait...`, and the test after it.
