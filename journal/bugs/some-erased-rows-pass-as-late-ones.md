@@ -8,7 +8,7 @@
 
 **Fix.** The rows with keys that were ever owed must give a current digest, or lie in the files that do. Without the keys the audit is refused. A tester found two false alarms in the first version, `half_done_erasure_is_called_returned` and `loss_then_erasure_refuses_late_rows`, and both are mended.
 
-An erased row that never passed the gate is in no kept index, and can still come back unnoticed. Refusing every late row after an erasure would close that, but would fail each audit of a growing shard. Refusing them after any erasure from accepted rows was the second false alarm.
+An erased row that never passed the gate is in no kept index, and can still come back unnoticed. Refusing every late row after an erasure would close that, but would fail each audit of a growing shard. Refusing them after any erasure from accepted rows was the second false alarm. Since that was narrowed, an accepted row that no verdict has seen can come back too, if its acceptance gave up as many rows as it added. A tester showed that with `accepted_erased_row_returns`. Telling the two apart needs a stored mark on the acceptance.
 
 **Cost.** Up to four more reads of such a shard while it has unverified late rows. After a wipe, those have to be verified or accepted.
 

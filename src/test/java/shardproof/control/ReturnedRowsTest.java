@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.certificate.ActRecord;
 import shardproof.common.KnownBug;
 import shardproof.job.Selection;
+import shardproof.reconcile.Verdict;
 
 /** Erased rows never pass for late ones or become owed again, however well the counts agree. */
 class ReturnedRowsTest extends OnErasures {
@@ -258,6 +259,44 @@ class ReturnedRowsTest extends OnErasures {
 
         releaseAll();
         passes();
+    }
+
+    @Test
+    @KnownBug("a selected row that is released as a top-up while its erasure lacks its values stays owed")
+    void aSelectedLateRowMayGoAlthoughTheValuesAreLost() throws Exception {
+        releaseWithoutValues("top-up", tenants(0));
+
+        site.delete("archive/workspace=0");
+
+        passes();
+    }
+
+    @Test
+    @KnownBug("after a wipe, the rest of a half-deleted release counts as late rows, which can close their erasure")
+    void theRestOfAReleasedSourceClosesNoErasure() throws Exception {
+        site.verifyAndRelease();
+        erase(tenants(3));
+        wipeBesideHalfASource();
+
+        site.verify();
+
+        assertThat(ledger().hasOpenErasures()).isTrue();
+    }
+
+    @Test
+    @KnownBug("after a wipe, a top-up is refused until the rest of a half-deleted release has left the source")
+    void norDoesItBlockATopUp() throws Exception {
+        site.verifyAndRelease();
+        wipeBesideHalfASource();
+
+        assertThat(Site.verdicts(site.verify()).getFirst()).isEqualTo(Verdict.VERIFIED);
+    }
+
+    private void wipeBesideHalfASource() throws IOException {
+        site.delete(Site.source(0));
+        writeLate(0, 4);
+        site.close();
+        site.delete("state/work");
     }
 
     private ActRecord releaseWithoutValues(String source, Selection rows) throws IOException {
