@@ -10,6 +10,6 @@
 A first attempt only subtracted the release's digest, and [passed a loss](late-rows-hide-lost-released-row.md). Now the released rows must first be found, as an audit finds them:
 the rows of their earlier files, or of their keys, are read and must add up to the release (`HeldRows`). The later rows are then exactly the rows that this read has left over.
 
-**Cost.** Such a top-up reads the shard's archive once more, and joins all its keys. After an erasure, and sometimes after a compaction has mixed the released rows with late ones, the late rows must still be exported alone.
+**Cost.** Such a top-up reads the shard's archive once more, and joins all its keys. Later fixes cover [an erasure](erasure-blocks-table-top-up.md) and [a compaction](compaction-strands-verified-table-top-up.md).
 
 **Test.** `StoppedScriptTest#aLateRowAmongTheReleasedOnesIsATopUp`, and `StoppedScriptTest#lateRowsHideNoLossOfReleasedOnes`

@@ -1,5 +1,6 @@
 package shardproof.row;
 
+import java.util.Arrays;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -236,6 +237,7 @@ public final class Values {
             String text = text(type, encoded, offset);
             return switch (type) {
                 case BOOL, INT, DECIMAL, FLOAT, JSONB -> text;
+                case STRING -> quoted(encoded, offset, text);
                 default -> Json.MAPPER.writeValueAsString(text);
             };
         }
@@ -250,6 +252,13 @@ public final class Values {
                     .append(part(child, encoded, at));
         }
         return type == ColumnType.LIST ? "[" + text + "]" : "{" + text + "}";
+    }
+
+    /** Any parser of JSON must find the very string. JSON has no form for other bytes, so their escapes stay as they are. */
+    private static String quoted(byte[] encoded, int offset, String shown) {
+        return literal(ColumnType.STRING, Arrays.copyOfRange(encoded, offset, offset + Encoding.length(encoded, offset)))
+                .map(Json.MAPPER::writeValueAsString)
+                .orElseGet(() -> Json.MAPPER.writeValueAsString(shown).replace("\\\\x", "\\x"));
     }
 
     private static byte[] parseHex(String text) {

@@ -37,9 +37,9 @@ public record DatabaseRule(
 
     /** For a table that is no longer as its released slices were, or whose slices are lost. */
     public static final String FINISH_THE_DELETION =
-            "remove no row by hand: archive any late rows, and if they are no top-up, verify an export of them alone;"
-                    + " put back the archive's copy of each released row that was changed (save its new values first) or deleted apart from its slice;"
-                    + " and if nothing but the work store was lost, pass an audit and finish with the saved script, even if it is now named .stale";
+            "remove no row that the archive lacks: archive any late rows, and move each released row that was changed into another table."
+                    + " Then verify and release what is left, or a new export of it. If the late rows are no top-up, verify an export of them alone."
+                    + " If nothing but the work store was lost, you can also pass an audit and finish with the saved script, even if it is now named .stale";
 
     /** Null unless the count alone shows that the table differs, which spares the server a read. */
     public @Nullable Refusal countRefusal(DatabaseTable table, long rows) {

@@ -1,5 +1,9 @@
 package shardproof.control;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.google.common.collect.Iterables;
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
@@ -161,6 +165,28 @@ class ServerLimitsTest {
         assertThat(running.values()).containsExactly("locked");
     }
 
+    /** Each attempt takes 10 s. A gate gives up once its job has been stuck for 20. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aJobIsNotStuckWhileATableWaitsBehindLockedOnes(boolean serverDown) {
+        List<String> tables = List.of("a", "b", "c", "d");
+        tables.forEach(id -> submit(id, "job", "one/app", id, 1, null, 0));
+        submit("answered", "job", "one/app", "a", 1, null, 0);
+        scheduler.finish("ann", new Report("answered", "job", "revision", new DatabaseResult.SliceRead(0, "", Digest.EMPTY), 0, 0, 0));
+        var failure = Result.Refused.of(new Refusal(Code.STORE_UNAVAILABLE, "timed out", serverDown ? null : "its table"));
+        Set<String> tried = new HashSet<>();
+
+        for (int turn = 0; scheduler.stuck("job", 1000 * TICKS_PER_SECOND, 20 * TICKS_PER_SECOND) == null; turn++) {
+            assertThat(turn).isLessThan(20);
+            pass(10);
+            String id = Iterables.getOnlyElement(running.values());
+            tried.add(id);
+            report(id, failure);
+        }
+
+        assertThat(tried.containsAll(tables)).isEqualTo(!serverDown);
+    }
+
     @Test
     void aNewLeaderWaitsOutAnOutageAsItsPredecessorWould() {
         scheduler.awaitEarlierConnections();
@@ -188,12 +214,12 @@ class ServerLimitsTest {
     }
 
     private void submit(String id, String place, int connections, Long rowsPerSecond, long rows) {
-        var database = new SourceDatabase("postgresql://reader@" + place, "notes", connections, rowsPerSecond);
-        results.put(
-                id,
-                scheduler.submit(new Assignment(
-                        id,
-                        id,
+        submit(id, id, place, "notes", connections, rowsPerSecond, rows);
+    }
+
+    private void submit(String id, String job, String place, String table, int connections, Long rowsPerSecond, long rows) {
+        var database = new SourceDatabase("postgresql://reader@" + place, table, connections, rowsPerSecond);
+        results.put(id, scheduler.submit(new Assignment(id, job,
                         "revision",
                         new DatabaseTask.ReadSlice(database, 0, NOTES, "", KeySlice.ALL, 100, true),
                         false,

@@ -42,6 +42,14 @@ class JsonTextTest {
         assertThat(refused).isBetween(CASES / 4, CASES * 3 / 4);
     }
 
+    /** A list of keys has this text, which a repair joins with the data as JSON. */
+    @Test
+    void theTextOfAValueIsJsonForThatVeryValue() {
+        Stream.concat(Stream.of("{\"C:\\\\xab\": \"\\\\x5c\"}"), Stream.generate(() -> value(3)).limit(500))
+                .map(text -> Values.parse(ColumnType.JSONB, text))
+                .forEach(value -> assertThat(Values.parse(ColumnType.JSONB, Values.text(ColumnType.JSONB, value))).isEqualTo(value));
+    }
+
     @Test
     void theLimitsAreJacksons() {
         for (int over = 0; over <= 1; over++) {

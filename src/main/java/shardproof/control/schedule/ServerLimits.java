@@ -1,5 +1,6 @@
 package shardproof.control.schedule;
 
+import com.google.common.collect.Sets;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
@@ -59,6 +60,12 @@ final class ServerLimits {
         /** Those that have answered, or whose reads this leader has taken over from an earlier one. */
         final Set<String> knownUrls = new HashSet<>();
 
+        /** Its open tasks that have met an outage. */
+        final Set<OpenTask> failed = new HashSet<>();
+
+        /** Whether its last answer was a failure that no single table explains. */
+        boolean down;
+
         /** The tick since which its open tasks have only failed. */
         @Nullable
         Long downSince;
@@ -83,6 +90,7 @@ final class ServerLimits {
         if (applyTo(task)) {
             serverOf(task).knownUrls.add(databaseOf(task).url());
             serverOf(task).downSince = null;
+            serverOf(task).down = false;
         }
     }
 
@@ -96,8 +104,19 @@ final class ServerLimits {
         Server server = serverOf(task);
         long since = requireNonNullElse(server.downSince, ticks.getAsLong());
         server.downSince = since;
+        server.failed.add(task);
+        server.down = refusal.path() == null;
         boolean known = server.knownUrls.contains(databaseOf(task).url());
         return ticks.getAsLong() - since < (known ? OUTAGE_TICKS : UNKNOWN_OUTAGE_TICKS);
+    }
+
+    /** Whether some of the job's reads have failed, but another one is still running or waiting, and may well succeed. */
+    boolean hasOtherReads(String job) {
+        return servers.values().stream().flatMap(server -> server.failed.stream()).anyMatch(task -> task.job().equals(job))
+                && servers.values().stream()
+                        .filter(server -> !server.down)
+                        .flatMap(server -> Sets.difference(Sets.union(server.waiting, server.admitted), server.failed).stream())
+                        .anyMatch(task -> task.job().equals(job) && task.stalledAt < 0);
     }
 
     /** A task that its worker may still be running keeps its turn, but needs another connection. */
@@ -156,9 +175,11 @@ final class ServerLimits {
             Server server = serverOf(task);
             server.waiting.remove(task);
             server.admitted.remove(task);
+            server.failed.remove(task);
             task.holders.forEach(worker -> linger(task, worker));
             if (server.waiting.isEmpty() && server.admitted.isEmpty()) {
                 server.downSince = null;
+                server.down = false;
             }
         }
     }

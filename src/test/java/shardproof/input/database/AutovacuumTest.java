@@ -1,5 +1,7 @@
 package shardproof.input.database;
 
+import shardproof.common.KnownBug;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -11,7 +13,9 @@ import shardproof.input.database.DatabaseServer.Product;
 
 /** Each test has a server of its own, whose autovacuum has no other tests' tables to work off first. */
 class AutovacuumTest extends OnDatabase {
-    @Override
+    private static final String AS_OWNER = "ALTER TABLE old OWNER TO reader; SET ROLE reader;\n";
+
+@Override
     Product product() {
         return Product.POSTGRES;
     }
@@ -25,6 +29,21 @@ class AutovacuumTest extends OnDatabase {
     @ParameterizedTest
     @CsvSource({"old, toast., reltoastrelid", "others, '', oid", "authors, '', oid"})
     void aVacuumDoesNotHoldUpADrop(String table, String settingsPrefix, String vacuumed) throws Exception {
+        assertDropsBesideVacuum(table, settingsPrefix, vacuumed, "");
+    }
+
+    @Test
+    void itIsEnoughThatTheUserMayLockTheVacuumedTable() throws Exception {
+        assertDropsBesideVacuum("authors", "", "oid", "GRANT UPDATE ON authors TO reader;\n" + AS_OWNER);
+    }
+
+    @Test
+    @KnownBug("a drop gives up while a table that it needs, and that its user may not lock, is vacuumed")
+    void noRightBeyondTheDropIsNeeded() throws Exception {
+        assertDropsBesideVacuum("authors", "", "oid", AS_OWNER);
+    }
+
+    private void assertDropsBesideVacuum(String table, String settingsPrefix, String vacuumed, String first) throws Exception {
         try (var _ = server) {
             admin.execute("""
                     CREATE TABLE notes (id int PRIMARY KEY, body text STORAGE EXTERNAL) PARTITION BY RANGE (id);
@@ -38,7 +57,7 @@ class AutovacuumTest extends OnDatabase {
                     INSERT INTO old VALUES (0, repeat('x', 8000000))
                     """.formatted(table, settingsPrefix));
             Path script =
-                    Files.writeString(root.resolve("drop.sql"), dropScript(assertSlicesCoverEachRowOnce("old", 1)));
+                    Files.writeString(root.resolve("drop.sql"), first + dropScript(assertSlicesCoverEachRowOnce("old", 1)));
             admin.execute("ALTER SYSTEM SET autovacuum_naptime = 1");
             admin.execute("SELECT pg_reload_conf()");
             await(

@@ -75,6 +75,17 @@ class ChangedTableTest extends OnNotes {
         release(1, "--sql=delete");
     }
 
+    /** The table still has the erased row, so both sides are equal. */
+    @Test
+    void aLateRowHidesNoErasedRowThatIsBack() throws Exception {
+        play("release erase late bringBack");
+
+        run("verify", jobFile);
+        run("certificate", jobFile, "--shards=0", "--out", script.getParent());
+        release(1, "--sql=delete");
+        assertThat(run("audit", jobFile).exitCode()).isIn(1, 3);
+    }
+
     @Test
     void theRestOfAnExportedTableIsExportedAgain() throws Exception {
         describeSource("path: 'source/shard=0/'");
@@ -94,6 +105,21 @@ class ChangedTableTest extends OnNotes {
         runScript(0);
         assertThat(rowsLeft()).isZero();
         run("audit", jobFile).expect(0);
+    }
+
+    /** The first run keeps its sum of the released keys' rows, and then gives up those keys. */
+    @Test
+    void lostKeysHideNoSurplusRow() throws Exception {
+        describeSource("path: 'source/shard=0/'");
+        certify();
+        release(0, "--sql=delete");
+        archiveAlone(7);
+        addRows("late", "generate_series(301, 301)");
+
+        for (int deleted : new int[] {300, 302, 304}) {
+            write("FROM " + DuckDb.quote(root.resolve("archive/first.parquet")) + " WHERE id <> " + deleted, root.resolve("source/shard=0/first.parquet"));
+            assertThat(run("verify", jobFile).exitCode()).isIn(1, 3);
+        }
     }
 
     private void play(String steps) throws Exception {

@@ -27,7 +27,7 @@ class FullPoolTest extends OnDatabase {
             var connection = new ServerConnection(DatabaseUrl.parse(urlOf(pool)), Map.of(), IMPATIENT);
 
             List<String> answer =
-                    connection.transaction(Duration.ofMinutes(5), sql -> sql.values("SELECT 1 FROM pg_sleep(8)"));
+                    connection.transaction(Duration.ofMinutes(5), sql -> sql.values("SELECT 1 FROM pg_sleep(12)"));
             connection.close();
             assertThat(answer).containsExactly("1");
         }

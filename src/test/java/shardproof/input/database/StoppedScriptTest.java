@@ -162,9 +162,12 @@ class StoppedScriptTest extends OnNotes {
 
     @Test
     void aDeletedRowIsPutBack() throws Exception {
-        assumeFalse(direct);
         admin.execute("DELETE FROM notes WHERE id = 300");
-        assertAdvised();
+        if (direct) {
+            run("verify", jobFile).expect(0);
+        } else {
+            assertAdvised();
+        }
 
         admin.execute("INSERT INTO notes VALUES (300, 'note 300')");
         certify();
