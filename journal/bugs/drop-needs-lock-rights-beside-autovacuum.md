@@ -6,7 +6,7 @@
 
 **Cause.** A vacuum yields only to a long wait, and the script waited long only if it could first lock every table that it needs.
 
-**Fix.** In part. It now does so for each table that the user may lock, and its hint names the right. **The rest is open.** Without that right only the DROP itself can wait, and it takes several locks in turn. While it waits for the vacuum, an application can take a later table and queue behind it, and is then the one that the deadlock ends.
+**Fix.** In part. It now does so for each table that the user may lock, and its hint names the right. **The rest is open.** Without that right only the DROP itself can wait, and it takes several locks in turn. While it waits for the vacuum, an application can take a later table and queue behind it, and is then the one that the deadlock ends. We tried such a DROP, and that happened three times in three.
 
 **Cost.** None.
 

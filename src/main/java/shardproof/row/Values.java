@@ -1,6 +1,5 @@
 package shardproof.row;
 
-import java.util.Arrays;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -21,6 +20,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -256,7 +256,9 @@ public final class Values {
 
     /** Any parser of JSON must find the very string. JSON has no form for other bytes, so their escapes stay as they are. */
     private static String quoted(byte[] encoded, int offset, String shown) {
-        return literal(ColumnType.STRING, Arrays.copyOfRange(encoded, offset, offset + Encoding.length(encoded, offset)))
+        return literal(
+                        ColumnType.STRING,
+                        Arrays.copyOfRange(encoded, offset, offset + Encoding.length(encoded, offset)))
                 .map(Json.MAPPER::writeValueAsString)
                 .orElseGet(() -> Json.MAPPER.writeValueAsString(shown).replace("\\\\x", "\\x"));
     }

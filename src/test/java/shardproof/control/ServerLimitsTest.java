@@ -1,16 +1,14 @@
 package shardproof.control;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.google.common.collect.Iterables;
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -18,6 +16,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Request;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
@@ -172,8 +172,11 @@ class ServerLimitsTest {
         List<String> tables = List.of("a", "b", "c", "d");
         tables.forEach(id -> submit(id, "job", "one/app", id, 1, null, 0));
         submit("answered", "job", "one/app", "a", 1, null, 0);
-        scheduler.finish("ann", new Report("answered", "job", "revision", new DatabaseResult.SliceRead(0, "", Digest.EMPTY), 0, 0, 0));
-        var failure = Result.Refused.of(new Refusal(Code.STORE_UNAVAILABLE, "timed out", serverDown ? null : "its table"));
+        scheduler.finish(
+                "ann",
+                new Report("answered", "job", "revision", new DatabaseResult.SliceRead(0, "", Digest.EMPTY), 0, 0, 0));
+        var failure =
+                Result.Refused.of(new Refusal(Code.STORE_UNAVAILABLE, "timed out", serverDown ? null : "its table"));
         Set<String> tried = new HashSet<>();
 
         for (int turn = 0; scheduler.stuck("job", 1000 * TICKS_PER_SECOND, 20 * TICKS_PER_SECOND) == null; turn++) {
@@ -217,9 +220,14 @@ class ServerLimitsTest {
         submit(id, id, place, "notes", connections, rowsPerSecond, rows);
     }
 
-    private void submit(String id, String job, String place, String table, int connections, Long rowsPerSecond, long rows) {
+    private void submit(
+            String id, String job, String place, String table, int connections, Long rowsPerSecond, long rows) {
         var database = new SourceDatabase("postgresql://reader@" + place, table, connections, rowsPerSecond);
-        results.put(id, scheduler.submit(new Assignment(id, job,
+        results.put(
+                id,
+                scheduler.submit(new Assignment(
+                        id,
+                        job,
                         "revision",
                         new DatabaseTask.ReadSlice(database, 0, NOTES, "", KeySlice.ALL, 100, true),
                         false,

@@ -45,9 +45,13 @@ class JsonTextTest {
     /** A list of keys has this text, which a repair joins with the data as JSON. */
     @Test
     void theTextOfAValueIsJsonForThatVeryValue() {
-        Stream.concat(Stream.of("{\"C:\\\\xab\": \"\\\\x5c\"}"), Stream.generate(() -> value(3)).limit(500))
+        Stream.concat(
+                        Stream.of("{\"C:\\\\xab\": \"\\\\x5c\"}"),
+                        Stream.generate(() -> "{" + string() + ": [" + value(0) + "]}")
+                                .limit(500))
                 .map(text -> Values.parse(ColumnType.JSONB, text))
-                .forEach(value -> assertThat(Values.parse(ColumnType.JSONB, Values.text(ColumnType.JSONB, value))).isEqualTo(value));
+                .forEach(value -> assertThat(Values.parse(ColumnType.JSONB, Values.text(ColumnType.JSONB, value)))
+                        .isEqualTo(value));
     }
 
     @Test

@@ -53,10 +53,10 @@ public final class BaseSearch {
      * {@code rest} picks the rows without a later key.
      *
      * @param parts must add up to the record
-     * @param strays must pick no row, if the parts do not include {@code rest}
+     * @param cover must pick every row, if the parts do not include {@code rest}. Lost keys pick none.
      */
     private record Attempt(
-            Provable record, ProofTask.Pick rest, List<ProofTask.Pick> parts, ProofTask.@Nullable Pick strays) {}
+            Provable record, ProofTask.Pick rest, List<ProofTask.Pick> parts, ProofTask.@Nullable Pick cover) {}
 
     public BaseSearch(
             ScanStage sides, ScanStage.Archive archive, OpenErasures erasures, int shard, CompareResult.Later later) {
@@ -187,7 +187,7 @@ public final class BaseSearch {
                         new ProofTask.Pick(
                                 rest.reading(),
                                 null,
-                                new ProofTask.Keys(released.plus(later.keys()), true),
+                                new ProofTask.Keys(released.plus(later.keys()), false),
                                 List.of())));
     }
 
@@ -220,11 +220,14 @@ public final class BaseSearch {
 
     /** Under other settings than their own, files may give no rows at all, so the rest is counted too. */
     private CompletableFuture<Boolean> fits(Attempt attempt, long otherRows) {
-        ProofTask.Pick strays = attempt.strays();
+        ProofTask.Pick cover = attempt.cover();
         return sum(attempt.rest())
                 .thenCombine(
-                        strays == null ? completedFuture(ProofSums.NONE) : sum(strays),
-                        (rest, outside) -> rest.storedIn(shard) == otherRows && outside.storedIn(shard) == 0)
+                        cover == null ? completedFuture(ProofSums.NONE) : sum(cover),
+                        (rest, all) -> rest.storedIn(shard) == otherRows
+                                && (cover == null
+                                        || all.storedIn(shard)
+                                                == otherRows + later.rows().count()))
                 .thenCombine(Futures.each(attempt.parts(), this::sum), (covered, parts) -> {
                     ProofSums both = ProofSums.of(parts);
                     return covered

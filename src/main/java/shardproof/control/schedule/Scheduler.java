@@ -349,7 +349,7 @@ public final class Scheduler {
 
     /** The cause, if the job's tasks have only stalled for so long within the last ticks, as on a full disk. */
     public @Nullable String stuck(String job, long withinTicks, long forTicks) {
-        return stalls.stuck(job, ticks - withinTicks, forTicks);
+        return servers.hasOtherReads(job) ? null : stalls.stuck(job, ticks - withinTicks, forTicks);
     }
 
     public int slots() {

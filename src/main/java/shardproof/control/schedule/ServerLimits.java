@@ -1,10 +1,10 @@
 package shardproof.control.schedule;
 
-import com.google.common.collect.Sets;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -112,10 +112,13 @@ final class ServerLimits {
 
     /** Whether some of the job's reads have failed, but another one is still running or waiting, and may well succeed. */
     boolean hasOtherReads(String job) {
-        return servers.values().stream().flatMap(server -> server.failed.stream()).anyMatch(task -> task.job().equals(job))
+        return servers.values().stream()
+                        .flatMap(server -> server.failed.stream())
+                        .anyMatch(task -> task.job().equals(job))
                 && servers.values().stream()
                         .filter(server -> !server.down)
-                        .flatMap(server -> Sets.difference(Sets.union(server.waiting, server.admitted), server.failed).stream())
+                        .flatMap(server ->
+                                Sets.difference(Sets.union(server.waiting, server.admitted), server.failed).stream())
                         .anyMatch(task -> task.job().equals(job) && task.stalledAt < 0);
     }
 

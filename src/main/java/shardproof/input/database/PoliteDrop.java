@@ -23,10 +23,10 @@ final class PoliteDrop {
             SELECT FROM pg_locks JOIN behind USING (pid) WHERE granted AND pid <> pg_backend_pid() AND relation IN (TABLE needed)
             """;
 
-    /** NULL unless the user may lock them all. */
-    private static final String NAMES = """
-            SELECT string_agg('ONLY ' || id::regclass, ', ' ORDER BY id IN (TABLE tree)) FROM needed
-            HAVING bool_and(has_table_privilege(id, 'UPDATE, DELETE, TRUNCATE'))
+    /** Those that the user may lock, and whether that is all of them. */
+    private static final String LOCKABLE = """
+            SELECT string_agg('ONLY ' || id::regclass, ', ' ORDER BY id IN (TABLE tree)) FILTER (WHERE may), bool_and(may)
+            INTO tables, all_tables FROM needed, has_table_privilege(id, 'UPDATE, DELETE, TRUNCATE') AS may
             """;
 
     private PoliteDrop() {}
@@ -38,16 +38,18 @@ final class PoliteDrop {
               deadlock_ms bigint := (SELECT setting FROM pg_settings WHERE name = 'deadlock_timeout');
               brief pg_catalog.text := LEAST(deadlock_ms / 4 + 1, 250);
               patient pg_catalog.text := LEAST(deadlock_ms + 500, 30000);
-              tables pg_catalog.text := (
-            %s);
+              tables pg_catalog.text;
+              all_tables boolean;
             BEGIN
+            %s;
               PERFORM pg_catalog.set_config('lock_timeout', brief, true);
               FOR attempt IN 1..61 LOOP
                 IF attempt > 60 OR EXISTS (
             %s
                 ) THEN
                   RAISE EXCEPTION 'shardproof: the table is in use, and is left as it was'
-                    USING HINT = 'Run the script again. If the table is a partition, first run ALTER TABLE parent DETACH PARTITION name CONCURRENTLY.';
+                    USING HINT = 'Run the script again. If the table is a partition, first run ALTER TABLE parent DETACH PARTITION name CONCURRENTLY.'
+                      || ' An autovacuum yields only to a user with UPDATE on the parent, its default partition and the referenced tables.';
                 END IF;
                 BEGIN
                   -- An autovacuum yields only after deadlock_timeout. Neither long wait is for a lock that a query could hold.
@@ -55,8 +57,10 @@ final class PoliteDrop {
                     PERFORM pg_catalog.set_config('lock_timeout', patient, true);
                     EXECUTE 'LOCK TABLE ' || tables || ' IN SHARE UPDATE EXCLUSIVE MODE';
                     PERFORM pg_catalog.set_config('lock_timeout', brief, true);
-                    EXECUTE 'LOCK TABLE ' || tables;
-                    PERFORM pg_catalog.set_config('lock_timeout', patient, true);
+                    IF all_tables THEN
+                      EXECUTE 'LOCK TABLE ' || tables;
+                      PERFORM pg_catalog.set_config('lock_timeout', patient, true);
+                    END IF;
                   END IF;
                   DROP TABLE %s;
                   EXIT;
@@ -66,7 +70,7 @@ final class PoliteDrop {
               END LOOP;
             END;
             """.formatted(
-                        (needed + NAMES).indent(4).stripTrailing(),
+                        (needed + LOCKABLE).indent(2).stripTrailing(),
                         (needed + WAITING).indent(6).stripTrailing(),
                         PostgresSql.name(table.schema(), table.name()));
     }

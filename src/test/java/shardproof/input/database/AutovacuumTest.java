@@ -1,21 +1,21 @@
 package shardproof.input.database;
 
-import shardproof.common.KnownBug;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.cli.Result;
+import shardproof.common.KnownBug;
 import shardproof.input.database.DatabaseServer.Product;
 
 /** Each test has a server of its own, whose autovacuum has no other tests' tables to work off first. */
 class AutovacuumTest extends OnDatabase {
     private static final String AS_OWNER = "ALTER TABLE old OWNER TO reader; SET ROLE reader;\n";
 
-@Override
+    @Override
     Product product() {
         return Product.POSTGRES;
     }
@@ -43,7 +43,8 @@ class AutovacuumTest extends OnDatabase {
         assertDropsBesideVacuum("authors", "", "oid", AS_OWNER);
     }
 
-    private void assertDropsBesideVacuum(String table, String settingsPrefix, String vacuumed, String first) throws Exception {
+    private void assertDropsBesideVacuum(String table, String settingsPrefix, String vacuumed, String first)
+            throws Exception {
         try (var _ = server) {
             admin.execute("""
                     CREATE TABLE notes (id int PRIMARY KEY, body text STORAGE EXTERNAL) PARTITION BY RANGE (id);
@@ -56,8 +57,8 @@ class AutovacuumTest extends OnDatabase {
                     INSERT INTO authors SELECT generate_series(0, 200000);
                     INSERT INTO old VALUES (0, repeat('x', 8000000))
                     """.formatted(table, settingsPrefix));
-            Path script =
-                    Files.writeString(root.resolve("drop.sql"), first + dropScript(assertSlicesCoverEachRowOnce("old", 1)));
+            Path script = Files.writeString(
+                    root.resolve("drop.sql"), first + dropScript(assertSlicesCoverEachRowOnce("old", 1)));
             admin.execute("ALTER SYSTEM SET autovacuum_naptime = 1");
             admin.execute("SELECT pg_reload_conf()");
             await(

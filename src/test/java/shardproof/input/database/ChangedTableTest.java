@@ -117,7 +117,9 @@ class ChangedTableTest extends OnNotes {
         addRows("late", "generate_series(301, 301)");
 
         for (int deleted : new int[] {300, 302, 304}) {
-            write("FROM " + DuckDb.quote(root.resolve("archive/first.parquet")) + " WHERE id <> " + deleted, root.resolve("source/shard=0/first.parquet"));
+            write(
+                    "FROM " + DuckDb.quote(root.resolve("archive/first.parquet")) + " WHERE id <> " + deleted,
+                    root.resolve("source/shard=0/first.parquet"));
             assertThat(run("verify", jobFile).exitCode()).isIn(1, 3);
         }
     }
