@@ -10,4 +10,6 @@
 
 **Cost.** After a wipe, a renamed archive of a shard that was only checked, whose source is gone, is refused if its names fit the source's. Restoring a bundle ends that.
 
-**Test.** `RenamedSourceTest`
+**A gap.** A model, as a tester, showed that cost with `moved_archive_taken_for_source`, and got past the fix with `renamed_source_passes_by_top_up`: any file in the source's place ended the search. Now only a page's own first or last path does.
+
+**Test.** `RenamedSourceTest`, which has the cost as an expected failure.

@@ -11,6 +11,7 @@ from record import Json
 REASON = "the source is another table"
 # The column that only one table has.
 OWN_COLUMN = r"number_(\w+)"
+BLANK_OF_A_WIDE_JOB = r"may have lost a release of shard \d+ of the job ((?:ballast|wide)-\d+) "
 EVERY_TABLE = "*"
 
 Period = tuple[float, float]
@@ -21,6 +22,8 @@ def is_called_for(entry: Json, refusal: str | None) -> bool:
     found = re.search(rf"may hold the last (?:lasting )?copy of (?:the|its) column {OWN_COLUMN}", refusal or "")
     if found:
         entry["waivedFor"] = _tables(found[0])[0]
+    elif found := re.search(BLANK_OF_A_WIDE_JOB, refusal or ""):
+        entry["waivedFor"] = found[1]
     return bool(found)
 
 

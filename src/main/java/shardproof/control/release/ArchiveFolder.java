@@ -169,11 +169,10 @@ public final class ArchiveFolder {
                 .distinct()
                 .toList();
         List<Span> unreleased = sources.stream()
-                .filter(each -> !each.complete()
-                        && !own.isReleased(each.shard())
-                        && listing.chunks().get(each.shard()).isEmpty())
-                .flatMap(each -> each.source().pages().stream())
-                .map(Page::span)
+                .filter(each -> !each.complete() && !own.isReleased(each.shard()))
+                .flatMap(each -> each.source().pages().stream()
+                        .map(Page::span)
+                        .filter(span -> !isInPlace(span, listing.chunks().get(each.shard()))))
                 .toList();
         Instant now = session.environment.clock().instant();
         Instant verifiedAt = rules.stream()
@@ -185,6 +184,13 @@ public final class ArchiveFolder {
                 session,
                 sources.stream().filter(ReleasedFingerprints::complete).toList(),
                 roster -> new CustodyTask.Renamed(spans, roster, unreleased, verifiedAt, search.now()));
+    }
+
+    private static boolean isInPlace(Span span, List<Task.Files> source) {
+        return source.stream()
+                .map(files -> files.chunk().span())
+                .anyMatch(listed ->
+                        listed.first().equals(span.first()) || listed.last().equals(span.last()));
     }
 
     private static List<Refusal> releasedRefusals(List<String> paths) {
