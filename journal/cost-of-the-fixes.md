@@ -17,6 +17,8 @@ The median is 1.7% higher, which lies within the spread. Four of the five pairs 
 The same comparison was made again with `66c46cd7`, which adds the checks of what Spark misreads in plain folders. 0.7.0 took 82.4, 89.2, 86.1 and 85.2, and that commit 81.3, 87.4, 86.1 and 89.2.
 The medians are 85.7 and 86.8.
 
+`6c33fb47` checks uncompared columns, of which this job has none, and keeps the launcher as the JVM's parent. 0.7.0 took 92.4, 88.1, 84.4 and 83.0, and that commit 88.7, 88.1, 85.2 and 87.9. The medians are 86.3 and 88.0.
+
 ## The control plane
 
 `scripts/control-plane-load --dir NEW --damaged 149 --checks 1` ran once, on 32 cores with a load of 35 to 53. The figures of 0.7.0 are its own, from an idle machine.
