@@ -37,6 +37,10 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [What an acceptance owes](accepted-rows.md)
 - [One record for alike readings](alike-readings.md)
 - [Mending what 0.7.0 left, once](mending-at-the-upgrade.md)
+- [Heirs that 0.7.0 has left in doubt](doubted-heirs.md)
+- [Finding rows by tenant](finding-rows-by-tenant.md)
+- [Leads on restores, recovery and the gate](leads-of-restores.md)
+- [When a gate repeats a test](premises-of-a-gate.md)
 
 ## Whom to believe
 
@@ -58,6 +62,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Seeing that two folders are one](folder-identity.md)
 - [Deciding overlap on text](paths-and-overlap.md) is **replaced in part** by [folder-identity.md](folder-identity.md).
 - [Evidence against an assumption](evidence-against-assumptions.md)
+- [Replicas, full pools, and tables that change after their release](replicas-and-changed-tables.md)
 
 ## Verdicts and the ledger
 
@@ -120,6 +125,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [What a deletion from a database may rest on](database-guards.md)
 - [Reading CSV exactly](reading-csv-exactly.md)
 - [What engines read from a table](what-engines-read.md)
+- [The leads on files, stores and tables](leads-of-files.md)
 
 ## Stores
 
@@ -157,6 +163,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [A bound on every reply](bounded-replies.md)
 - [A new leader gave up at its first snapshot](first-snapshot-race.md)
 - [A lease against recoveries](epoch-lease.md)
+- [The leads on the service and the replicated log](leads-of-service.md)
 
 ## Scheduling and scale
 
