@@ -41,6 +41,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Finding rows by tenant](finding-rows-by-tenant.md)
 - [Leads on restores, recovery and the gate](leads-of-restores.md)
 - [When a gate repeats a test](premises-of-a-gate.md)
+- [The leads about erasures](leads-of-erasures.md)
 
 ## Whom to believe
 
@@ -63,6 +64,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Deciding overlap on text](paths-and-overlap.md) is **replaced in part** by [folder-identity.md](folder-identity.md).
 - [Evidence against an assumption](evidence-against-assumptions.md)
 - [Replicas, full pools, and tables that change after their release](replicas-and-changed-tables.md)
+- [What became of the leads on databases](leads-of-databases.md)
 
 ## Verdicts and the ledger
 

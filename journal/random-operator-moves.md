@@ -52,7 +52,7 @@ None passed the loss of a row that had been through the gate, but 50 met the ope
 After [the new acceptances](accepted-rows.md), only the withdrawal of an overtaken erasure is tolerated. Of the 1,596 seeds from 25,000 on, 15 failed and 5 met that bug, in 19 minutes on three threads.
 None passed a loss. Two passed erased rows, which has been fixed since, and the others refused something sound or were the oracle's mistakes.
 
-Later runs took new seeds from 40,000 on, on three builds: about 850, 2,477 and 2,611 sequences, of which 5, 11 and 14 failed. One passed the loss of accepted rows, and three passed erased rows. None of those four passes wrongly now.
+Later runs took new seeds from 40,000 on, on three builds: about 850, 2,477 and 2,611 sequences, of which 5, 11 and 14 failed. One passed the loss of accepted rows, and three passed erased rows. None of those four passes wrongly now. A fifth [lets a default be edited](bugs/partly-failed-audit-fixes-no-default.md), and is open.
 The others refuse something sound or keep an erasure open, and most of those remain. Three of them came from fixes that were an hour old, so replaying each failure on the earlier build paid off.
 A thread plays about 0.3 sequences a second. The profile is flat, and I ran them with the JVM's own compiler thresholds.
 

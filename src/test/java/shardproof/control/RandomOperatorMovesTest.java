@@ -180,6 +180,12 @@ class RandomOperatorMovesTest {
     }
 
     @Test
+    @KnownBug("a default can be edited after its shard has passed with it, if that audit failed another shard")
+    void aPartlyFailedAuditFixesADefaultToo() {
+        assertThat(failure("TOP_UP 2 66, ERASE 0 70, LOSE 3 92, DEFAULT 2 46, LOOK 2 118")).isNull();
+    }
+
+    @Test
     void aRedactionOutlastsAWithdrawnDeletion() {
         assertThat(failure("START 2 61, ERASE 0 97, ERASE 0 59, WITHDRAW 8 34")).isNull();
     }
