@@ -182,7 +182,8 @@ class RandomOperatorMovesTest {
     @Test
     @KnownBug("a default can be edited after its shard has passed with it, if that audit failed another shard")
     void aPartlyFailedAuditFixesADefaultToo() {
-        assertThat(failure("TOP_UP 2 66, ERASE 0 70, LOSE 3 92, DEFAULT 2 46, LOOK 2 118")).isNull();
+        assertThat(failure("TOP_UP 2 66, ERASE 0 70, LOSE 3 92, DEFAULT 2 46, LOOK 2 118"))
+                .isNull();
     }
 
     @Test
