@@ -32,6 +32,8 @@ The medians are 85.7 and 86.8.
 
 `afa8d672` took 177 and 239 s, and 17 s for the `check`, beside six test JVMs. Its `status` had a median of 3 ms, but a 99th percentile of 1,846 ms, which was not measured again on an idle machine.
 
+`5a2b438c` took 178 and 244 s, and 18.5 s for the `check`, on an idle machine. **Its `status` had a median of 7 ms, but a 99th percentile of 7,576 ms.** So load does not explain that rise, and its cause has not been traced.
+
 ## A gate among 100 jobs
 
 `scripts/control-plane-load years --dir NEW` ran once, with a load of 45 to 170. **The wave's release took 84 s after its verdicts, against 11 s in 0.7.0.**
