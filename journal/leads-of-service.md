@@ -28,7 +28,7 @@ Models drew these from 0.7.0's journal and code, or saw them once.
 | `MajorityTest`, the simulation and the fault checker were loosened. | See [the changed tests](changed-tests.md). Unchanged since. |
 | A restart waits for an absent node whose mark was deleted, and three like cases. | Open: `OpenSilencesTest`. No cure was found that [keeps the model safe](marks-that-cannot-mislead.md#the-silences-that-stay), and no new one was tried. |
 | A blank value in a request widens an act. | [Fixed](bugs/blank-value-widens-an-act.md) |
-| A revoked worker's passed audit stays. | Open: `OpenRevokedAuditTest`. The cure changes the effect of a revocation, and so needs a new ledger format. |
+| A revoked worker's passed audit stays. | [Fixed](bugs/revocation-spares-last-audit.md), in ledger format 11 |
 | `offenders` works on after its reader has ended. | [Fixed](bugs/offenders-works-on-without-a-reader.md) |
 | `inspect-evidence --key` without a key exits with 1. | [Fixed](bugs/missing-key-looks-like-forgery.md) |
 | `init` on a full disk leaves an empty job file. | Open, without a test |

@@ -47,8 +47,11 @@ public record Entry(
     /** Since this format, custody keeps the id of every act, and a restore never mixes two histories of acts. */
     static final int UNMIXED = 10;
 
+    /** Since this format, the revocation of a worker's credential voids what audits have passed. */
+    static final int REAUDITED = 11;
+
     /** Of what is written today, entries and snapshots alike. All earlier formats are read too. */
-    static final int VERSION = UNMIXED;
+    static final int VERSION = REAUDITED;
 
     /** Small entries keep the log's heartbeats flowing. */
     public static final int PART_BYTES = Log.MAX_ENTRY_BYTES / 8;

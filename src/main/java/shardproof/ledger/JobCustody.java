@@ -64,6 +64,12 @@ final class JobCustody {
         auditedAt = replaced.auditedAt();
     }
 
+    /** Takes back every pass. Failures stay, since they permit nothing. */
+    void distrustAudits(String reason) {
+        audits = audits.stream().map(report -> report.withoutPasses(reason)).toList();
+        auditedAt = null;
+    }
+
     /** Records what has passed the gate. A repeat adds no obligation while the first is open. */
     void owe(List<Obligation> granted, @Nullable Act waiver) {
         owed = owed.plus(granted.stream()

@@ -299,12 +299,15 @@ final class JobLedger {
         replaying(OldPermissions::forgetAccounted);
     }
 
-    void revoke(Command.Revoke command, boolean wasWorker) {
+    void revoke(Command.Revoke command, boolean wasWorker, int version) {
         runs.withdrawReleases(run -> run.stamp().by().equals(command.name()));
         if (wasWorker) {
             tasks.forgetResults();
             definition.readings++;
             distrust("the worker credential " + command.name() + " was revoked", command.stamp());
+            if (version >= Entry.REAUDITED) {
+                custody.distrustAudits("the worker credential " + command.name() + " was revoked since; audit again");
+            }
         }
     }
 

@@ -118,7 +118,7 @@ final class LedgerState {
             case Command.AdmitWorker command -> workers.add(command.name());
             case Command.Revoke command -> {
                 if (revoked.add(command.name())) {
-                    jobs.all().forEach(job -> job.revoke(command, workers.contains(command.name())));
+                    jobs.all().forEach(job -> job.revoke(command, workers.contains(command.name()), version));
                 }
             }
             case Command.Submit command -> {

@@ -81,6 +81,28 @@ public record AuditReport(
         }
     }
 
+    /** The same report, as if the audit had ended before it came to the shards that passed, and had counted no erasure's rows. */
+    public AuditReport withoutPasses(String reason) {
+        List<Finding> left = shards.stream()
+                .map(found ->
+                        found.passes() ? Finding.refused(found.shard, new Refusal(Code.TRY_AGAIN, reason)) : found)
+                .toList();
+        return new AuditReport(
+                id,
+                by,
+                startedAt,
+                at,
+                archivePath,
+                archiveAt,
+                keptUntil,
+                own,
+                wholeJob,
+                left,
+                warnings,
+                List.of(),
+                damage);
+    }
+
     public boolean passed() {
         return !shards.isEmpty() && shards.stream().allMatch(Finding::passes);
     }
