@@ -170,7 +170,7 @@ public final class Main {
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(100)
-                .setParameterExceptionHandler((wrong, _) -> wrongCall(wrong, err))
+                .setParameterExceptionHandler((wrong, _) -> wrongCall(wrong, arguments, err))
                 .setExecutionExceptionHandler((failure, _, _) -> failed(failure, err))
                 .execute(arguments);
         endOutput.run();
@@ -189,7 +189,7 @@ public final class Main {
         return summary;
     }
 
-    private static int wrongCall(ParameterException wrong, PrintWriter err) {
+    private static int wrongCall(ParameterException wrong, String[] arguments, PrintWriter err) {
         CommandLine command = wrong.getCommandLine();
         complain(err, wrong.getMessage());
         if (command.getParent() == null && !(wrong instanceof UnmatchedArgumentException)) {
@@ -197,6 +197,11 @@ public final class Main {
         } else {
             UnmatchedArgumentException.printSuggestions(wrong, err);
             err.println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+        }
+        try {
+            ReleasingCommand.removeEarlierLists(command, arguments);
+        } catch (IOException e) {
+            return failed(e, err);
         }
         return ExitCode.BAD_INPUT;
     }

@@ -15,9 +15,7 @@ import shardproof.cli.output.GateReport;
 import shardproof.cli.output.JsonOutput;
 import shardproof.common.BadInputException;
 import shardproof.evidence.EvidenceFolder;
-import shardproof.evidence.GuardList;
 import shardproof.input.database.ScriptOptions;
-import shardproof.job.Job;
 
 @Command(
         description = {
@@ -25,7 +23,7 @@ import shardproof.job.Job;
             "Prints the covered source files that are still there unchanged, one a line. It can be repeated, and deletes nothing.",
             "If the job names a database, its rows must be the certified ones too."
         })
-final class ReleaseCommand extends GateCommand {
+final class ReleaseCommand extends GateCommand implements ReleasingCommand {
     @Option(
             names = {"-0", "--null"},
             description = "End each name with a NUL byte, as `xargs -0` reads them.")
@@ -54,12 +52,18 @@ final class ReleaseCommand extends GateCommand {
     private List<String> allowed = new ArrayList<>();
 
     @Override
+    public @Nullable Path folder() {
+        return folder;
+    }
+
+    @Override
+    public ShardOptions scope() {
+        return scope;
+    }
+
+    @Override
     public Integer call() throws IOException {
-        // First, so that no way of failing leaves an earlier list behind.
-        if (folder != null) {
-            GuardList.remove(folder);
-            new EvidenceFolder(folder).removeSourceFiles(scope.required(Job.MAX_SHARDS));
-        }
+        removeEarlierLists();
         if (json && nulEnded) {
             throw new BadInputException("--json and --null are two forms of output; give one");
         }

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Reply;
 import shardproof.api.Request;
@@ -67,7 +66,7 @@ record ReleasedShards(
             if (folder != null) {
                 folder.save(shard, outcome.signed());
                 folder.saveSourceFiles(shard, files);
-                Objects.requireNonNull(guards).add(entries);
+                Objects.requireNonNull(guards).add(entries, sourcePlaces(certificate));
                 if (table != null && table.script() != null) {
                     folder.saveScript(shard, evidence.readChecked(table.script().sha256()));
                 }
@@ -85,14 +84,18 @@ record ReleasedShards(
         return exitCode;
     }
 
-    /** A URL names a file in whichever store the deleting tool is set up for, which this command cannot see. */
-    private static String describePlace(Certificate certificate) {
-        String places = certificate
+    private static List<String> sourcePlaces(Certificate certificate) {
+        return certificate
                 .terms()
                 .path("sourceAt")
                 .valueStream()
                 .map(JsonNode::asString)
-                .collect(Collectors.joining(" or "));
+                .toList();
+    }
+
+    /** A URL names a file in whichever store the deleting tool is set up for, which this command cannot see. */
+    private static String describePlace(Certificate certificate) {
+        String places = String.join(" or ", sourcePlaces(certificate));
         return Stores.isRemote(certificate.sourcePath()) && !places.isEmpty()
                 ? " Delete them only at " + places + "."
                 : "";

@@ -15,7 +15,6 @@ import shardproof.cli.client.RunWatcher;
 import shardproof.cli.output.GivenUpNotes;
 import shardproof.common.BadInputException;
 import shardproof.evidence.EvidenceFolder;
-import shardproof.evidence.GuardList;
 import shardproof.job.Job;
 import shardproof.job.JobFile;
 import shardproof.reconcile.Verdict;
@@ -25,7 +24,7 @@ import shardproof.reconcile.Verdict;
             "Bring every shard to a verdict.",
             "Run again, it resumes, or picks up changed files. On a cluster the run goes on if this command is ended."
         })
-final class VerifyCommand extends JobCommand {
+final class VerifyCommand extends JobCommand implements ReleasingCommand {
     @Mixin
     private final ShardOptions scope = new ShardOptions();
 
@@ -45,12 +44,18 @@ final class VerifyCommand extends JobCommand {
     private final WaiveOption waive = new WaiveOption();
 
     @Override
+    public @Nullable Path folder() {
+        return folder;
+    }
+
+    @Override
+    public ShardOptions scope() {
+        return scope;
+    }
+
+    @Override
     public Integer call() throws IOException, InterruptedException {
-        // First, so that no way of failing leaves an earlier list behind.
-        if (folder != null && release && scope.given()) {
-            GuardList.remove(folder);
-            new EvidenceFolder(folder).removeSourceFiles(scope.required(Job.MAX_SHARDS));
-        }
+        removeEarlierLists();
         JobFile file = load();
         if (release && !scope.given()) {
             throw new BadInputException("--release is for good, so it needs the shards named: --shards SET");

@@ -28,7 +28,10 @@ public final class GuardList implements Closeable {
     private final Path draft;
 
     private record Guard(
-            String path, @Nullable String sha256, @Nullable String etag) {}
+            String path,
+            @Nullable String sha256,
+            @Nullable String etag,
+            @Nullable List<String> at) {}
 
     public GuardList(EvidenceFolder evidence) {
         draft = evidence.folder().resolve("." + UUID.randomUUID() + ".draft");
@@ -41,14 +44,19 @@ public final class GuardList implements Closeable {
         }
     }
 
-    public void add(List<FileEntry> files) throws IOException {
+    /** Adds files that were verified at these places. */
+    public void add(List<FileEntry> files, List<String> places) throws IOException {
         try (OutputStream out = new BufferedOutputStream(
                 Files.newOutputStream(draft, StandardOpenOption.CREATE, StandardOpenOption.APPEND))) {
             for (FileEntry entry : files) {
-                String etag = Stores.isRemote(entry.path())
-                        ? S3Version.eTagOf(entry.file().version())
-                        : null;
-                out.write(Json.bytes(new Guard(entry.path(), entry.sha256(), etag)));
+                Guard guard = Stores.isRemote(entry.path())
+                        ? new Guard(
+                                entry.path(),
+                                entry.sha256(),
+                                S3Version.eTagOf(entry.file().version()),
+                                places)
+                        : new Guard(entry.path(), entry.sha256(), null, null);
+                out.write(Json.bytes(guard));
                 out.write('\n');
             }
         } catch (IOException e) {

@@ -2,6 +2,8 @@ package shardproof.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,7 +11,9 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.store.Place;
 import shardproof.store.S3Server;
 
 /** The manual's script keeps a source file that was overwritten after its release. A list has no earlier release's files. */
@@ -18,6 +22,17 @@ import shardproof.store.S3Server;
 class GuardedDeletionTest {
     private static final String GENERATE =
             "shardproof generate --out \"it's data\" --rows 100 --workspaces 4 --shards 2 --damage none > /dev/null; cd \"it's data\"\n";
+
+    /** Keeps the AWS CLI from sending any request, whatever the script does. */
+    private static final String ONLY_SIGNING = """
+            aws() { [[ "$1 $2" == "s3 presign" ]] && command aws "$@"; }
+            export -f aws
+            """;
+
+    private static final String UPLOAD = """
+            aws s3 sync --quiet source "$TOP"
+            sed -i "s#path: source/#rows: counts.csv\\n  path: $TOP#" job.yaml
+            """;
 
     private static final String RELEASE = """
             list=../evidence/released.files.jsonl
@@ -44,33 +59,102 @@ class GuardedDeletionTest {
                 """, Map.of());
     }
 
+    @Test
+    void aCallWithFurtherWordsDeletesNothing() throws Exception {
+        assertThat(Manual.bash(GENERATE + RELEASE + """
+                        delete-released "$list" --dry-run || echo $?
+                        delete-released ../first "$list" || echo $?
+                        jq -r .path ../first "$list" | xargs -d '\\n' ls > /dev/null && echo whole
+                        """, root, Map.of())
+                        .expect(0)
+                        .out()
+                        .lines())
+                .containsExactly("2", "2", "whole");
+    }
+
+    @Test
+    void aMirrorKeepsItsFiles() throws Exception {
+        try (S3Server server = S3Server.minio();
+                S3Server mirror = S3Server.minio()) {
+            Map<String, String> environment = environmentOf(server);
+            mirror.environment().forEach((name, value) -> environment.put("MIRROR_" + name, value));
+            assertThat(Manual.bash(GENERATE + UPLOAD + RELEASE + """
+                            mirrored() (
+                              for name in ${!MIRROR_*}; do export "${name#MIRROR_}=${!name}"; done
+                              "$@"
+                            )
+                            mirrored aws s3 mb "${TOP%/source/}" > /dev/null || true
+                            mirrored aws s3 sync --quiet source "$TOP"
+                            mirrored delete-released "$list" || echo $?
+                            mirrored aws s3 ls "$changed" > /dev/null && echo kept
+                            delete-released "$list"
+                            aws s3 ls "$changed" || echo deleted
+                            """, root, environment)
+                            .expect(0)
+                            .out()
+                            .lines())
+                    .containsExactly("2", "kept", "deleted");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "us-east-1, '', amazon",
+        "eu-west-2, '', amazon",
+        "cn-north-1, '', amazon-cn",
+        "us-gov-west-1, '', amazon-us-gov",
+        "us-east-1, https://Store.example:443/tenant/, https://store.example/tenant",
+        "us-east-1, http://127.0.0.1:9000, http://127.0.0.1:9000"
+    })
+    void theScriptNamesAPlaceAsTheServiceDoes(String region, String endpoint, String place) throws Exception {
+        Files.writeString(root.resolve("list"), "{\"path\": \"s3://bucket/a\", \"at\": [\"nowhere\"]}");
+        Map<String, String> environment = withoutOtherSettings(Map.of(
+                "AWS_REGION",
+                region,
+                "AWS_ENDPOINT_URL",
+                endpoint,
+                "AWS_ACCESS_KEY_ID",
+                "a",
+                "AWS_SECRET_ACCESS_KEY",
+                "b"));
+        assertThat(
+                        endpoint.isEmpty()
+                                ? Place.ofAmazon(region)
+                                : Place.ofEndpoint(URI.create(endpoint)).onAnyMachine())
+                .isEqualTo(new Place(place));
+        assertThat(Manual.bash(ONLY_SIGNING + "delete-released list", root, environment)
+                        .expect(2)
+                        .err())
+                .contains("lead to " + place + ".");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void inABucket(boolean ignoresConditions) throws Exception {
         try (S3Server server = ignoresConditions ? S3Server.minio() : S3Server.seaweedFs()) {
-            Map<String, String> environment = new HashMap<>(server.environment());
-            environment.putAll(Map.of(
-                    "AWS_CONFIG_FILE",
-                    root + "/absent",
-                    "AWS_SHARED_CREDENTIALS_FILE",
-                    root + "/absent",
-                    "AWS_EC2_METADATA_DISABLED",
-                    "true",
-                    "TOP",
-                    server.root() + "source/"));
-
-            assertOnlyTheChangedFileStays(GENERATE + """
-                    aws s3 sync --quiet source "$TOP"
-                    sed -i "s#path: source/#rows: counts.csv\\n  path: $TOP#" job.yaml
-                    """ + RELEASE + """
+            assertOnlyTheChangedFileStays(GENERATE + UPLOAD + RELEASE + """
                     echo later | aws s3 cp - "$changed"
                     delete-released ../absent && echo passed
                     delete-released ../first
                     delete-released "$list" || echo stopped
                     aws s3 cp "$changed" -
                     aws s3 ls --recursive "$TOP" | grep -c parquet
-                    """, environment);
+                    """, environmentOf(server));
         }
+    }
+
+    private Map<String, String> environmentOf(S3Server server) {
+        Map<String, String> environment = withoutOtherSettings(server.environment());
+        environment.put("TOP", server.root() + "source/");
+        return environment;
+    }
+
+    private Map<String, String> withoutOtherSettings(Map<String, String> settings) {
+        Map<String, String> environment = new HashMap<>(settings);
+        environment.put("AWS_CONFIG_FILE", root + "/absent");
+        environment.put("AWS_SHARED_CREDENTIALS_FILE", root + "/absent");
+        environment.put("AWS_EC2_METADATA_DISABLED", "true");
+        return environment;
     }
 
     private void assertOnlyTheChangedFileStays(String script, Map<String, String> environment) throws Exception {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -152,6 +153,42 @@ class SafeAdviceTest {
         site.run(again).expect(1);
         assertThat(saved.resolve("shard-0.files0")).doesNotExist();
         assertThat(saved.resolve("shard-0.receipt.json")).exists();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "release FOLDER --shard 0 --jbo job.yaml --out FOLDER, true",
+        "release FOLDER --sql dorp --shard 0 --out FOLDER, true",
+        "release FOLDER --shard 0 --shard 0 --out FOLDER, true",
+        "release --shard 0 --out=FOLDER, true",
+        "release FOLDER --shrad 0 --out FOLDER, true",
+        "release FOLDER --shard zero --out FOLDER, true",
+        "verify JOB --relaese --shard 0 --out FOLDER, true",
+        "verify JOB --release --out FOLDER, true",
+        "verify JOB --shard 0 --out FOLDER, true",
+        "release FOLDER --shard 1 --jbo job.yaml --out FOLDER, false"
+    })
+    void aMistypedReleaseKeepsNoEarlierListOfTheShardsThatItMayMean(String call, boolean meant)
+            throws IOException, SQLException {
+        site.write("src/shard=0/a.parquet", row(1));
+        site.write("arc/a.parquet", row(1));
+        Path saved = site.root().resolve("saved");
+        Object[] release = {"verify", site.job(), "--release", "--shard", 0, "--out", saved};
+        site.run(release).expect(0);
+        Files.writeString(saved.resolve("shard-0.sql"), "DELETE");
+
+        site.run(Arrays.stream(call.split(" "))
+                        .map(word -> word.replace("FOLDER", saved.toString())
+                                .replace("JOB", site.job().toString()))
+                        .toArray())
+                .expect(2);
+        assertThat(saved.resolve("released.files.jsonl")).doesNotExist();
+        assertThat(Files.notExists(saved.resolve("shard-0.files0"))).isEqualTo(meant);
+        assertThat(Files.notExists(saved.resolve("shard-0.sql"))).isEqualTo(meant);
+        assertThat(saved.resolve("shard-0.receipt.json")).exists();
+
+        site.run(release).expect(0);
+        assertThat(saved.resolve("released.files.jsonl")).content().contains("a.parquet");
     }
 
     private String explain() {
