@@ -7,7 +7,7 @@ Models listed these from 0.7.0's journal and code, without reproducing them.
 | The gate misses a last copy in a table whose name was not recorded. | [Fixed](bugs/known-moved-archive-other-table.md). |
 | The guarded DROP cannot check MariaDB's channels. | Fixed: [at the release](bugs/unseen-replica-is-released.md), and [after it](bugs/guard-misses-later-channel.md). |
 | Large objects behind an `oid` are not compared. | [Fixed](bugs/large-objects-are-not-compared.md). |
-| After an accepted loss, an export's `certificate` or `check` does not see the last copy in the database. | No bug: only a release licenses a DELETE. `LossBesideTableTest` and `ChangedTableTest` show that the release refuses. |
+| After an accepted loss, an export's `certificate` or `check` does not see the last copy in the database. | [Fixed](bugs/late-row-lets-check-pass.md) for `check`. A certificate licenses no DELETE. |
 | A released row that is changed or deleted blocks the deletion. | [Fixed](bugs/deleted-row-blocks-its-slice.md) for a deleted row. A changed one is rightly refused until it is moved out, since the archive lacks its values. |
 | A script from a logical replica fails on an enum or domain. | [Fixed](bugs/script-stops-on-other-type-numbers.md). |
 | A new leader gives an outage only 15 s. | [Fixed](bugs/new-leader-cuts-outage-short.md). |

@@ -6,6 +6,6 @@
 
 **Cause.** Only a release reads the table beside an export, and a table that was not read counted as empty.
 
-**Fix.** For `check`, such a table counts as holding the released rows. `certificate` still passes, since the release needs it, and it says itself that only `check` tells whether it holds.
+**Fix.** For `check`, such a table counted as holding the released rows, and [now it is read](late-row-lets-check-pass.md). `certificate` still passes, since the release needs it, and it says itself that only `check` tells whether it holds.
 
 **Test.** `LossBesideTableTest`

@@ -21,7 +21,8 @@ import shardproof.cli.output.Text;
         description = {
             "The gate before a deletion.",
             "Exits 0 only if the certificate is genuine, is for this shard and job, is not void, and a fresh listing of"
-                    + " the stores matches its manifest."
+                    + " the stores matches its manifest.",
+            "If the job names a database, its rows must be the certified ones too."
         })
 final class CheckCommand extends GateCommand {
     @Override

@@ -38,7 +38,7 @@ import shardproof.task.Result;
 import shardproof.workstore.EvidenceStore;
 
 /**
- * Compares the content of each shard's table for a release, and words what the receipt says of it. Every release reads the
+ * Compares the content of each shard's table for a check or a release, and words what the receipt says of it. Each reads the
  * table, a repeat too. No verdict rests on the database, so the caller's job file may name another than the kept job does.
  */
 final class DatabaseStep {
@@ -76,9 +76,9 @@ final class DatabaseStep {
                 return Futures.done();
             }
             CompletableFuture<Void> reading = session.offLoop(() -> Licenses.of(candidates.before, shard, evidence))
-                    .thenCompose(licensed -> request.release()
-                            ? compare(shard, database, licensed).thenAccept(table -> compared.put(shard, table))
-                            : survey(shard, database, licensed.ruleFor(certified(shard))));
+                    .thenCompose(licensed -> request.certificateOnly()
+                            ? survey(shard, database, licensed.ruleFor(certified(shard)))
+                            : compare(shard, database, licensed));
             reads.put(shard, reading);
             return candidates.objectIfFailed(List.of(shard), reading);
         });
@@ -111,10 +111,10 @@ final class DatabaseStep {
 
     /** Whether this shard needs {@link #compare}. Every gate reads a table that is the source. */
     boolean concerns(int shard) {
-        return isSource(shard) || (request.release() && (request.sql() != null || databaseOf(shard) != null));
+        return isSource(shard) || (!request.certificateOnly() && (request.sql() != null || databaseOf(shard) != null));
     }
 
-    /** Null unless the shard's table has passed. */
+    /** Null unless the shard's table has passed for a release. */
     @Nullable
     ComparedTable table(int shard) {
         return compared.get(shard);
@@ -211,7 +211,7 @@ final class DatabaseStep {
         return session.job.sources().get(shard).readsDatabase();
     }
 
-    private CompletableFuture<ComparedTable> compare(int shard, SourceDatabase database, Licenses licenses) {
+    private CompletableFuture<Void> compare(int shard, SourceDatabase database, Licenses licenses) {
         LicensedRows last = licenses.lastOf(certified(shard));
         DatabaseRule rule = licenses.ruleFor(certified(shard));
         return read(shard, database, rule)
@@ -229,12 +229,15 @@ final class DatabaseStep {
     }
 
     /** A repeat that asks for no script keeps the one that still fits. Nothing is {@code found} of a dropped table. */
-    private CompletableFuture<ComparedTable> save(
+    private CompletableFuture<Void> save(
             int shard,
             SourceDatabase database,
             ReleasedSlices slices,
             TableRead.@Nullable Found found,
             @Nullable LicensedRows last) {
+        if (!request.release()) {
+            return Futures.done();
+        }
         ScriptOptions options = request.sql();
         DatabaseResult.TableCount count = found == null ? null : found.count();
         ComparedTable.Script kept =
@@ -255,7 +258,8 @@ final class DatabaseStep {
                                 ? kept
                                 : new ComparedTable.Script(
                                         options.action().toString(), options.allow(), requireNonNull(saved.script())),
-                        found == null ? requireNonNull(last).table().server() : describe(found)));
+                        found == null ? requireNonNull(last).table().server() : describe(found)))
+                .thenAccept(table -> compared.put(shard, table));
     }
 
     private @Nullable SourceDatabase databaseOf(int shard) {

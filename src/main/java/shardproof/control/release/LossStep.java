@@ -21,6 +21,9 @@ import shardproof.rules.custody.Obligation;
 
 /** Stops a shard whose source may still hold rows that {@code erase --gone} has accepted as lost. */
 public final class LossStep {
+    private static final String NAME_THE_TABLE =
+            ". If the source's table no longer has those rows, give check a job file that names it, with --job";
+
     private final Candidates candidates;
     private final DatabaseStep databases;
     private final SetMultimap<Integer, Obligation> waived = LinkedHashMultimap.create();
@@ -46,13 +49,15 @@ public final class LossStep {
         for (int shard : unproved.isEmpty() ? Set.<Integer>of() : candidates.shards()) {
             GoneRule.Loss loss = GoneRule.lossOf(
                     custody, unproved, shard, candidates.standing(shard).source());
+            boolean unread = omitsTable(listing, shard);
             if (loss == null
                     || loss.isWaived(custody, candidates.certificate(shard))
-                    || !letsGo(listing, shard, loss)) {
+                    || !(unread || letsGo(listing, shard, loss))) {
                 continue;
             }
             if (candidates.request.waive() == null) {
-                candidates.object(shard, refusal(custody, loss));
+                Refusal refusal = refusal(custody, loss);
+                candidates.object(shard, unread ? refusal.withReason(refusal.reason() + NAME_THE_TABLE) : refusal);
             } else {
                 waived.putAll(shard, loss.releases());
             }
@@ -81,11 +86,19 @@ public final class LossStep {
                 .equals(listed.trails()
                         .of(shard)
                         .deletableFiles(source, listed.shard(shard).dataFiles(), listing.digest(shard)));
-        // A certificate has to pass, since the release that would read the table needs it.
-        boolean tableUnread = !candidates.request.release()
+        return (!noneLeft && loss.mayBeIn(source.rows())) || loss.mayBeIn(databases.rowsOf(shard));
+    }
+
+    /**
+     * Whether this is a check whose job leaves out a table that may hold released rows. Unlike a receipt, its answer does not say
+     * that it covers no table. A certificate has to pass, since a read of the table needs it.
+     */
+    private boolean omitsTable(ListingSnapshot listing, int shard) {
+        return !candidates.request.release()
                 && !candidates.request.certificateOnly()
                 && !databases.concerns(shard)
-                && GoneRule.mayHaveTable(candidates.session.job.sources().get(shard), listed.shard(shard));
-        return ((!noneLeft || tableUnread) && loss.mayBeIn(source.rows())) || loss.mayBeIn(databases.rowsOf(shard));
+                && GoneRule.mayHaveTable(
+                        candidates.session.job.sources().get(shard),
+                        listing.state().shard(shard));
     }
 }
