@@ -8,7 +8,7 @@ After a wipe of the work store, one search took a lost manifest for an empty res
 | The same search for a released shard or an audit | It passed, and now refuses if the archive has moved. One that has not was searched at the gate. |
 | Covered files in the archive, proofs at a home, vanished sources, `forget`, edits of a map, advice on extra keys, the review of a verdict | These already refused, or took the rows for unproved. |
 | Moving homes at a release | The homes stay, so the next audit fails. Nothing is permitted. |
-| Renamed local files in an audit | The audit passes. The gate searches again, and refuses by the files' ages. |
+| Renamed local files in an audit | It passed, and now [needs proof](bugs/same-name-hides-renamed-source.md) that a moved archive's old files are its own. The gate refuses by the files' ages. |
 | Comparing checksums with earlier reads, and skipping files outside a range | A precaution or a shortcut is left out. The files are read. |
 
 ## How much to refuse

@@ -12,4 +12,6 @@
 
 **A gap.** A model, as a tester, showed that cost with `moved_archive_taken_for_source`, and got past the fix with `renamed_source_passes_by_top_up`: any file in the source's place ended the search. Now only a page's own first or last path does.
 
-**Test.** `RenamedSourceTest`, which has the cost as an expected failure.
+This fix has since been [replaced](same-name-hides-renamed-source.md).
+
+**Test.** `RenamedSourceTest`

@@ -118,16 +118,19 @@ public sealed interface CustodyTask<R extends Result> extends Task<R> {
     record Unlinked(String node, List<Files> now, List<Page> released)
             implements CustodyTask<CustodyResult.Recognized> {}
 
-    /**
-     * Looks in {@code now} for the files of lost pages, below another folder.
-     *
-     * @param spans are found only with all of their files
-     * @param roster has files that are also found one by one
-     * @param unreleased spans without fingerprints, in which any file counts that is unchanged since {@code verifiedAt}
-     */
+    /** Looks in {@code now} for all the files of a lost page, below another folder. None of them is later than {@code verifiedAt}. */
     @JsonTypeName("renamed")
-    record Renamed(
-            List<Span> spans, List<FingerprintsRef> roster, List<Span> unreleased, Instant verifiedAt, List<Files> now)
+    record Renamed(List<Span> spans, Instant verifiedAt, List<Files> now)
+            implements CustodyTask<CustodyResult.Recognized> {}
+
+    /**
+     * Finds the local files of {@code now} that have not changed since {@code verifiedAt}, and are not those of an earlier archive.
+     *
+     * @param nodes of that archive, or manifests that have it, as far as the work store has kept them
+     * @param spans of its files, which are found only whole
+     */
+    @JsonTypeName("unexplained")
+    record Unexplained(Instant verifiedAt, List<String> nodes, List<Span> spans, List<Files> now)
             implements CustodyTask<CustodyResult.Recognized> {}
 
     /** Finds a file of these pages whose footer has any of the job's {@code columns}. */

@@ -21,6 +21,7 @@ final class CustodyRunner {
             case CustodyTask.FindTables task -> new SourceInspection(context, manifests).tables(task);
             case CustodyTask.Remains task -> new SameFiles(context, manifests).remains(task);
             case CustodyTask.Renamed task -> new RenamedPages(context, manifests).run(task);
+            case CustodyTask.Unexplained task -> new RenamedPages(context, manifests).run(task);
             case CustodyTask.Unlinked task -> new Unlinks(context, manifests).run(task);
         };
     }

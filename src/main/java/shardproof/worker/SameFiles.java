@@ -34,6 +34,7 @@ import shardproof.task.CustodyTask;
 import shardproof.task.CustodyTask.Recognize.By;
 import shardproof.task.Result;
 import shardproof.workstore.LostObjectException;
+import shardproof.workstore.ReadAhead;
 
 /** Recognizes the files of other manifests. It holds a few words for each, of as many at a time as its budget allows. */
 record SameFiles(TaskContext context, Manifests manifests) {
@@ -54,7 +55,7 @@ record SameFiles(TaskContext context, Manifests manifests) {
     }
 
     /** Takes the files that are searched, each with its number among them. */
-    private interface Visitor {
+    interface Visitor {
         void accept(FileEntry entry, int number) throws IOException;
     }
 
@@ -175,7 +176,39 @@ record SameFiles(TaskContext context, Manifests manifests) {
         return numbers;
     }
 
-    private void forEach(List<Changes.Part> now, Visitor visitor) throws IOException {
+    /** The numbers of those of {@code now} that have the local version of a file of some archives. What is lost shows none. */
+    BitSet unchangedFilesOf(List<String> archives, List<Changes.Part> now) throws IOException {
+        Set<Page> kept = new LinkedHashSet<>();
+        for (String archive : archives) {
+            kept.addAll(unlessLost(name -> manifests.pagesOf(name, true), archive));
+        }
+        BitSet numbers = new BitSet();
+        for (List<Page> pages : batches(List.copyOf(kept))) {
+            LongStream.Builder marks = LongStream.builder();
+            manifests.readAhead(
+                    pages,
+                    Page::span,
+                    page -> unlessLost(manifests::page, page.sha256()),
+                    (_, entries) -> entries.forEach(entry -> marks.add(FileIdentities.mark(entry, By.LOCAL_VERSION))));
+            long[] sorted = sortedOnce(marks.build().toArray());
+            forEach(now, (entry, number) -> {
+                if (Arrays.binarySearch(sorted, FileIdentities.mark(entry, By.LOCAL_VERSION)) >= 0) {
+                    numbers.set(number);
+                }
+            });
+        }
+        return numbers;
+    }
+
+    private static <T> List<T> unlessLost(ReadAhead.Fetch<String, List<T>> reader, String name) throws IOException {
+        try {
+            return reader.apply(name);
+        } catch (LostObjectException e) {
+            return List.of();
+        }
+    }
+
+    void forEach(List<Changes.Part> now, Visitor visitor) throws IOException {
         AtomicInteger numbers = new AtomicInteger();
         manifests.readAhead(now, part -> part.span(), part -> part.source().read(), (_, entries) -> {
             for (FileEntry entry : entries) {

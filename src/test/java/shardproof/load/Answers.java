@@ -190,7 +190,7 @@ record Answers(
                 new ListingResult.Located(
                         Maps.toMap(TopFolders.of(estate.job()).paths(), _ -> Place.AMAZON), Set.of(), Map.of());
             case CustodyTask.Remains task -> new CustodyResult.Recognized(List.of(), task.archive() != null);
-            case CustodyTask.Recognize _, CustodyTask.Renamed _, CustodyTask.Unlinked _ ->
+            case CustodyTask.Recognize _, CustodyTask.Renamed _, CustodyTask.Unexplained _, CustodyTask.Unlinked _ ->
                 new CustodyResult.Recognized(List.of(), false);
             case ProbeTask.Expiry _ -> new ProbeResult.Expiries(Map.of(), null, null);
             case ProbeTask.FindTwins _ -> new ProbeResult.Twins(Map.of());

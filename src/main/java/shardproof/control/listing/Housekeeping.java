@@ -20,6 +20,7 @@ import shardproof.control.scans.ListingSnapshot;
 import shardproof.control.service.EvidenceRemoval;
 import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
+import shardproof.job.Locations;
 import shardproof.ledger.KeptResult;
 import shardproof.ledger.TaskCommand;
 import shardproof.rules.custody.ProofRule;
@@ -92,6 +93,14 @@ public final class Housekeeping {
                 .filter(chunk -> toScan.contains(chunk.owner()) && !isKnown.contains(chunk))
                 .toList();
         removed.forEach(chunk -> lostChunk.accept(chunk.owner()));
+        String archive = Locations.topFolder(session.job.archivePath());
+        List<Chunk> elsewhere = removed.stream()
+                .filter(chunk -> chunk.owner() == FileRole.ARCHIVE
+                        && !chunk.span().first().startsWith(archive))
+                .toList();
+        if (!elsewhere.isEmpty()) {
+            session.formerArchive = elsewhere;
+        }
         List<String> removedIds =
                 removed.stream().map(chunk -> chunk.span().id()).toList();
         return session.commit(removedIds, part -> new TaskCommand.Plan(job, part, List.of()))

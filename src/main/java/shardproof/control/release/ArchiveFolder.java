@@ -2,9 +2,7 @@ package shardproof.control.release;
 
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
-import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -13,9 +11,7 @@ import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
-import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.ListingSnapshot;
-import shardproof.control.scans.ReleasedFingerprints;
 import shardproof.control.scans.ReleasedShard;
 import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
@@ -23,13 +19,8 @@ import shardproof.job.Layout;
 import shardproof.job.Locations;
 import shardproof.manifest.Page;
 import shardproof.manifest.PageList;
-import shardproof.manifest.Span;
-import shardproof.rules.ClearedFileRule;
 import shardproof.rules.Decision;
-import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Obligation;
-import shardproof.store.Stores;
-import shardproof.task.CustodyResult;
 import shardproof.task.CustodyTask;
 import shardproof.task.ListingTask;
 import shardproof.task.ProbeTask;
@@ -103,7 +94,7 @@ public final class ArchiveFolder {
                     .filter(entry -> overlapping.contains(entry.getKey()))
                     .forEach(entry -> objections.add(
                             releasedFiles(session, listing, layout.archiveRoot(), entry.getKey(), entry.getValue())));
-            objections.add(renamedFiles(session, listing, covering));
+            objections.add(new RenamedSources(session, listing).objections(covering));
             return Futures.each(objections, each -> each)
                     .thenApply(found ->
                             found.stream().flatMap(List::stream).distinct().toList());
@@ -134,66 +125,7 @@ public final class ArchiveFolder {
                         : CompletableFuture.failedFuture(failure));
     }
 
-    /**
-     * A local file stays a covered one when a folder above it is renamed. Moving it into its obligation's own archive is a
-     * repair, so only other archives are searched.
-     */
-    private static CompletableFuture<List<Refusal>> renamedFiles(
-            Session session, ListingSnapshot listing, List<Obligation> covering) {
-        String archive = Locations.topFolder(session.job.archivePath());
-        List<Page> pages = ClearedFileRule.of(session.job, covering).stream()
-                .flatMap(rule -> rule.pages().stream())
-                .toList();
-        if (pages.isEmpty() || Stores.isRemote(archive)) {
-            return CompletableFuture.completedFuture(List.of());
-        }
-        CustodyTask.Recognize task = new CustodyTask.Recognize(
-                        pages,
-                        List.of(),
-                        List.copyOf(listing.chunks().get(FileRole.ARCHIVE)),
-                        CustodyTask.Recognize.By.LOCAL_VERSION)
-                .ofCovered();
-        return TaskFailures.ifLost(session.run(task), () -> withoutManifests(session, listing, task))
-                .thenApply(found -> releasedRefusals(found.paths()));
-    }
-
-    /** Refusing for a lost manifest would stop the audit of any archive that has moved. The gate searches again, by age. */
-    private static CompletableFuture<CustodyResult.Recognized> withoutManifests(
-            Session session, ListingSnapshot listing, CustodyTask.Recognize search) {
-        Custody own = session.state().custody();
-        List<ClearedFileRule> rules = ClearedFileRule.of(session.job, own.obligations());
-        List<ReleasedFingerprints> sources = rules.stream()
-                .flatMap(rule -> rule.covering().stream())
-                .flatMap(owed -> Stream.ofNullable(owed.basis())
-                        .map(basis -> new ReleasedFingerprints(session, owed.shard(), basis.source())))
-                .distinct()
-                .toList();
-        List<Span> unreleased = sources.stream()
-                .filter(each -> !each.complete() && !own.isReleased(each.shard()))
-                .flatMap(each -> each.source().pages().stream()
-                        .map(Page::span)
-                        .filter(span -> !isInPlace(span, listing.chunks().get(each.shard()))))
-                .toList();
-        Instant now = session.environment.clock().instant();
-        Instant verifiedAt = rules.stream()
-                .map(rule -> rule.madeBefore(now))
-                .max(Comparator.naturalOrder())
-                .orElse(now);
-        List<Span> spans = search.pages().stream().map(Page::span).distinct().toList();
-        return ReleasedFingerprints.run(
-                session,
-                sources.stream().filter(ReleasedFingerprints::complete).toList(),
-                roster -> new CustodyTask.Renamed(spans, roster, unreleased, verifiedAt, search.now()));
-    }
-
-    private static boolean isInPlace(Span span, List<Task.Files> source) {
-        return source.stream()
-                .map(files -> files.chunk().span())
-                .anyMatch(listed ->
-                        listed.first().equals(span.first()) || listed.last().equals(span.last()));
-    }
-
-    private static List<Refusal> releasedRefusals(List<String> paths) {
+    static List<Refusal> releasedRefusals(List<String> paths) {
         return paths.stream()
                 .map(path -> Refusal.at(
                         Code.RELEASED_FILE_IN_ARCHIVE,

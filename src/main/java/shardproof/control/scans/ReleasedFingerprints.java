@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
@@ -58,24 +57,14 @@ public record ReleasedFingerprints(Session session, int shard, Decision.Source s
 
     /** The fingerprints must be {@link #complete}. Workers read them from the work store, which gets them on demand. */
     CompletableFuture<CustodyResult.Matched> match(List<Task.Files> files) {
-        return run(session, List.of(this), roster -> new CustodyTask.Match(roster, files));
-    }
-
-    /** Runs a task on the fingerprints of several sources, under the same terms. */
-    public static <R extends CustodyResult> CompletableFuture<R> run(
-            Session session,
-            List<ReleasedFingerprints> sources,
-            Function<List<CustodyTask.FingerprintsRef>, CustodyTask<R>> taskOf) {
         List<FingerprintPart> kept = new ArrayList<>();
         List<CustodyTask.FingerprintsRef> roster = new ArrayList<>();
-        for (ReleasedFingerprints each : sources) {
-            for (List<Page> pages : each.parts()) {
-                kept.add(Objects.requireNonNull(each.kept(pages)));
-                roster.add(new CustodyTask.FingerprintsRef(
-                        kept.getLast().sha256(), pages.stream().map(Page::span).toList()));
-            }
+        for (List<Page> pages : parts()) {
+            kept.add(Objects.requireNonNull(kept(pages)));
+            roster.add(new CustodyTask.FingerprintsRef(
+                    kept.getLast().sha256(), pages.stream().map(Page::span).toList()));
         }
-        CustodyTask<R> task = taskOf.apply(roster);
+        var task = new CustodyTask.Match(roster, files);
         return session.run(task).exceptionallyCompose(failure -> {
             List<String> lost =
                     TaskFailedException.of(failure) instanceof Result.Lost names ? names.names() : List.of();
