@@ -1,0 +1,12 @@
+# The time of the whole suite
+
+**Problem.** With 6,043 tests, `scripts/test` took 26 to 27 minutes on 32 cores, where we allow it 25. Five went to lint, builds and the model check. `SimulationTest` takes seven to nine, and the file system's order started it near the end.
+
+| Option | Outcome |
+|---|---|
+| Fewer seeds in the simulation | Not tried: that changes a fault test's workload. |
+| More than eight test JVMs | Not taken. Clusters with real timeouts would share fewer cores. |
+| Lint, format check and the launcher's build side by side | Written, and taken back. Maven 3.8 has no lock on its repository, so two builds on a new machine could download the same file. |
+| **Several Spin runs at once** | Taken for `quick`: 81 s for 221 s of CPU, on a busy machine. `full` needs too much memory. |
+| **The simulation in its own Maven from the start, at the lowest priority** | Taken. It has no clock, so it can use whatever the others leave. One quick test first fetches what both Mavens need. |
+| **Classes in alphabetical order** | Taken, so that a time measured on one machine holds on another. |
