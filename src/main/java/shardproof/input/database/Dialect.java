@@ -104,6 +104,9 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
     /** A column as it is compared and ordered. */
     abstract String ordered(DatabaseColumn column);
 
+    /** A column of numbers, in a form that the server compares exactly with any integer. */
+    abstract String number(DatabaseColumn column);
+
     /** A key's column as the text of a bound. */
     abstract String boundText(DatabaseColumn column);
 
@@ -182,9 +185,7 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
         if (type != ColumnType.INT) {
             return compareTime(column, operator, timeOf(type, value));
         }
-        // PostgreSQL compares an oid with no number outside its own range.
-        String cast = column.type().name().equals("oid") ? "::pg_catalog.int8" : "";
-        return ordered(column) + cast + " " + operator + " " + Values.text(type, value);
+        return number(column) + " " + operator + " " + Values.text(type, value);
     }
 
     /** Servers keep microseconds, and would round a finer bound either way. Rounding it up selects the same rows. */

@@ -373,6 +373,12 @@ final class MysqlDialect extends Dialect {
         return reference(column);
     }
 
+    /** Beside a bare YEAR, the server takes 1 for 2001, and an index takes 9999 for 0. */
+    @Override
+    String number(DatabaseColumn column) {
+        return ordered(column) + (column.type().name().equals("year") ? " + 0" : "");
+    }
+
     /** A string's bound is its stored bytes in hex. */
     @Override
     String boundText(DatabaseColumn column) {

@@ -279,6 +279,12 @@ final class PostgresDialect extends Dialect {
                 : reference(column) + "::" + PostgresSql.name(type.qualifier(), type.name());
     }
 
+    /** The server compares an oid with no number outside its own range. */
+    @Override
+    String number(DatabaseColumn column) {
+        return ordered(column) + (column.type().name().equals("oid") ? "::pg_catalog.int8" : "");
+    }
+
     @Override
     String boundText(DatabaseColumn column) {
         return "pg_catalog.concat(" + reference(column) + ")";
