@@ -38,7 +38,7 @@ Readers and testers (models) listed these doubts about 0.7.0. This is what becam
 - pyiceberg misreads [a NULL list of structs](bugs/iceberg-null-list-of-structs.md), [a partition of zero](bugs/iceberg-zero-partition-is-null.md), [some defaults](bugs/iceberg-default-filter.md) and [narrow bounds](bugs/iceberg-widened-int-filter-fails.md).
 - delta-rs misreads [a changed struct in a list](bugs/delta-list-struct-gains-field.md), [missing bounds](bugs/delta-column-without-statistics.md) and [a reused name](bugs/delta-reused-name-filter.md).
 - [A key with a control character stopped the deletion](bugs/control-character-stops-deletion.md).
-- [Three more tables](bugs/three-tables-fail-one-engine.md) make one engine fail, and are open.
+- [Three more tables](bugs/three-tables-fail-one-engine.md) made one engine fail, and so did [odd partition values](bugs/delta-partition-spelling.md).
 - [A renaming stopped audits](bugs/evolved-table-stops-audits.md).
 
 ## The first testers' scripts

@@ -25,8 +25,7 @@ public enum Misreading {
             "it holds an old day in the legacy calendar",
             "Have Spark rewrite the file without its LEGACY rebase modes",
             DELTA_RS),
-    SKIPPED_DAY(
-            "it holds one of the ten days that October 1582 skipped", "Keep such values in a column of text", SPARK),
+    SKIPPED_DAY("it holds one of the ten days that October 1582 skipped", Cure.TEXT, SPARK),
     SIGNED_UUID(
             "its bounds leave out a row if UUIDs are ordered as signed numbers",
             "Set the table's properties write.metadata.metrics.column.NAME=counts and"
@@ -91,6 +90,21 @@ public enum Misreading {
             "the log has bounds for the file, but none for this column",
             "Set the table's property delta.dataSkippingStatsColumns to the columns that have bounds in every file",
             DELTA_RS),
+    NARROW_SUMMARY(
+            "a manifest's summary of its partitions has the narrower type that it had before",
+            "Have Spark rewrite the whole table, as by INSERT OVERWRITE",
+            PYICEBERG),
+    TWO_CHECKPOINTS(
+            "the table's latest checkpoint was written twice, and _last_checkpoint fits only one of the two",
+            "Delete _delta_log/_last_checkpoint, which is only a hint",
+            DELTA_RS),
+    INVALID_PARTITION("its partition value in the log is not one of its type", Cure.LOAD, SPARK, DELTA_RS),
+    SHORT_PARTITION("its partition value has fewer decimal places than its type", Cure.REWRITE, DELTA_RS),
+    FAR_PARTITION("its partition value lies outside the years 1 to 9999", Cure.TEXT, DELTA_RS),
+    REMOVED_PARTITION(
+            "the log still names a removed file whose partition value is not of its present type",
+            "Have Spark write a checkpoint of the table",
+            DELTA_RS),
     NEGATIVE_PARTITION("its partition value is a negative decimal", Cure.REPARTITION, DELTA_RS),
     DOUBLE_PARTITION("its partition value is a double that no float equals", Cure.REPARTITION, PYICEBERG),
     FIXED_PARTITION("its partition value is of the type fixed", Cure.REPARTITION, SPARK);
@@ -100,6 +114,7 @@ public enum Misreading {
                 "Have an engine read the file as plain Parquet and insert its rows, then take the file out of the table";
         static final String NO_BOUNDS =
                 "Leave the column out of the table's property delta.dataSkippingStatsColumns, and have Spark rewrite the file";
+        static final String TEXT = "Keep such values in a column of text";
         static final String REWRITE = "Have Spark rewrite the file";
         static final String REPARTITION = "Partition the table by another column";
     }
@@ -121,6 +136,7 @@ public enum Misreading {
     /**
      * The read-back fault of a column, or null if it misleads none of these engines.
      *
+     * @param column empty if the fault is the whole table's
      * @param detail completes a cause that has a gap
      */
     public @Nullable FileFault fault(List<QueryEngine> readers, String column, String detail) {
@@ -133,10 +149,10 @@ public enum Misreading {
                 ? ""
                 : ". If that engine never reads or rewrites the archive, you may instead write `notReadBy: " + misled
                         + "` under archive";
-        return new FileFault(
-                        Code.READ_BACK,
-                        cause.replace("%s", detail) + ", so " + names + " may miss rows, change them or fail. " + cure
-                                + ", and keep the original file until verify or audit passes" + statement)
-                .inColumn(column);
+        FileFault fault = new FileFault(
+                Code.READ_BACK,
+                cause.replace("%s", detail) + ", so " + names + " may miss rows, change them or fail. " + cure
+                        + ", and keep the original file until verify or audit passes" + statement);
+        return column.isEmpty() ? fault : fault.inColumn(column);
     }
 }

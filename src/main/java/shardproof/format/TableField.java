@@ -99,6 +99,11 @@ public record TableField(
         return absent == null ? new byte[Encoding.HEADER_BYTES] : HexFormat.of().parseHex(absent);
     }
 
+    /** Whether a file may leave it, or a field of its structs, to a value. No filter looks into a list or a map. */
+    public boolean holdsDefault() {
+        return absent != null || (type == ColumnType.STRUCT && children.stream().anyMatch(TableField::holdsDefault));
+    }
+
     public TableField with(@Nullable String otherAbsent, List<TableField> otherChildren) {
         return new TableField(name, id, storedNames, type, width, precision, otherAbsent, otherChildren, declared);
     }

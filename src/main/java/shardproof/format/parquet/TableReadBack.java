@@ -86,8 +86,9 @@ final class TableReadBack extends EngineChecks {
             }
             pair(column, field, Shape.of(found));
         } else if (declared.existsDefault()) {
-            Misreading other =
-                    format == TableSettings.Format.DELTA ? Misreading.EXISTS_DEFAULT : Misreading.ABSENT_VALUE;
+            Misreading other = format == TableSettings.Format.DELTA
+                    ? Misreading.EXISTS_DEFAULT
+                    : field.type() == ColumnType.STRUCT ? Misreading.DEFAULT_IN_NULL_STRUCT : Misreading.ABSENT_VALUE;
             note(other.fault(readers, column, FileFault.quote(field.name())));
         }
     }

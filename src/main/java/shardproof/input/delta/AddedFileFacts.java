@@ -34,8 +34,12 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.node.MissingNode;
 
-/** Turns an action that adds a file into what it says of the table's columns. */
-record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
+/**
+ * Turns an action that adds a file into what it says of the table's columns.
+ *
+ * @param ofLog the flaws that every file has because of the log's own files
+ */
+record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema, List<TableFile.Flaw> ofLog) {
     private static final ObjectReader STATISTICS =
             Json.MAPPER.reader().with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
     private static final Pattern ZONED = Pattern.compile(".*[T ].*(Z|[+-][0-9:]+)");
@@ -70,6 +74,13 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
         Long records = count(stated.path("numRecords"));
         List<FieldClaim> claims = new ArrayList<>();
         List<TableFile.Flaw> flaws = new ArrayList<>(schema.flaws());
+        flaws.addAll(ofLog);
+        for (TableField column : schema.partitions().values()) {
+            Misreading flaw = PartitionSpelling.flawOf(column, add.path("partitionValues"));
+            if (flaw != null) {
+                flaws.add(new TableFile.Flaw(column.name(), flaw));
+            }
+        }
         List<TableField> fields = new ArrayList<>();
         for (TableField field : schema.binding().fields()) {
             if (field.storedNames().isEmpty()) {
@@ -126,7 +137,7 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
     }
 
     private boolean isPartition(TableField field) {
-        return schema.partitioned().contains(field.storedNames().getFirst());
+        return schema.partitions().containsKey(field.storedNames().getFirst());
     }
 
     private FieldClaim partitionClaim(String path, JsonNode add, TableField field, List<TableFile.Flaw> flaws)
@@ -277,8 +288,6 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
         }
         if (schema.shifted().contains(name) && !ZONED.matcher(text).matches()) {
             flaws.add(new TableFile.Flaw(field.name(), Misreading.ZONELESS_PARTITION));
-        } else if (field.type() == ColumnType.DECIMAL && field.width() > 0 && text.startsWith("-")) {
-            flaws.add(new TableFile.Flaw(field.name(), Misreading.NEGATIVE_PARTITION));
         }
         try {
             return HEX.formatHex(parse(field, text));

@@ -57,6 +57,11 @@ record CheckpointHint(String path, JsonNode stated) {
         }
     }
 
+    /** delta-rs takes any one of the version's checkpoints, and fails if that has not the hint's number of parts. */
+    boolean fitsOnlySomeOf(LogSegment segment) {
+        return segment.checkpointsDiffer() && stated.path("version").asLong(-1) == segment.checkpointVersion();
+    }
+
     private InputException misleads(String cause) {
         return InputException.at(
                 Code.TABLE_DAMAGED,

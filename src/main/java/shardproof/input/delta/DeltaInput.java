@@ -14,15 +14,18 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import shardproof.format.Misreading;
 import shardproof.format.RowReader;
 import shardproof.format.TableField;
 import shardproof.input.Snapshot;
 import shardproof.input.Split;
 import shardproof.input.table.TableFaults;
+import shardproof.input.table.TableFile;
 import shardproof.input.table.TableFileText;
 import shardproof.input.table.TableFolder;
 import shardproof.input.table.TableInput;
 import shardproof.input.table.TableProjection;
+import shardproof.job.QueryEngine;
 import shardproof.store.FileChangedException;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
@@ -44,8 +47,12 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
     /** A worker plans many parts of one version, and replays its commits once. */
     private @Nullable DeltaState last;
 
-    /** Names a version's files in the log by their digest, so that a part's size does not depend on their number. */
-    public record Version(long number, long checkpoint, String digest) {}
+    /**
+     * Names a version's files in the log by their digest, so that a part's size does not depend on their number.
+     *
+     * @param flaws those of the log as a whole
+     */
+    public record Version(long number, long checkpoint, String digest, List<TableFile.Flaw> flaws) {}
 
     /**
      * One of {@code shares} runs of the row groups of a checkpoint's file.
@@ -67,11 +74,12 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
         TableFolder folder = folder();
         LogSegment segment = LogSegment.latest(folder);
         DeltaState state = new DeltaState(folder, segment);
-        state.table(folder).bind(projection);
+        DeltaSchema.Bound schema = state.table(folder).bind(projection);
         if (hint != null) {
             hint.requireTrueOf(folder, state);
         }
-        Version version = new Version(segment.version(), segment.checkpointVersion(), segment.digest());
+        Version version = new Version(
+                segment.version(), segment.checkpointVersion(), segment.digest(), flawsOfLog(state, schema, hint));
         List<LogPiece> parts = new ArrayList<>(List.of(new LogPiece(version, null, 0, 1)));
         for (StoredFile file : state.checkpointFiles()) {
             int shares =
@@ -82,6 +90,24 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
         }
         List<StoredFile> metadata = Lists.newArrayList(Iterables.concat(state.checkpointFiles(), segment.commits()));
         return new Snapshot<>(Long.toString(segment.version()), parts, metadata, state.totals(folder));
+    }
+
+    /** None if delta-rs is ruled out, since each flaw changes the version of every file. */
+    private List<TableFile.Flaw> flawsOfLog(DeltaState state, DeltaSchema.Bound schema, @Nullable CheckpointHint hint) {
+        if (projection.side().notReadBy().contains(QueryEngine.DELTA_RS)) {
+            return List.of();
+        }
+        List<TableFile.Flaw> flaws = new ArrayList<>();
+        if (hint != null && hint.fitsOnlySomeOf(state.segment())) {
+            flaws.add(new TableFile.Flaw("", Misreading.TWO_CHECKPOINTS));
+        }
+        for (TableField column : schema.partitions().values()) {
+            if (state.removedPartitions().stream()
+                    .anyMatch(values -> PartitionSpelling.failsOnceRemoved(column, values))) {
+                flaws.add(new TableFile.Flaw(column.name(), Misreading.REMOVED_PARTITION));
+            }
+        }
+        return flaws;
     }
 
     @Override
@@ -99,7 +125,8 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
         TableFolder folder = folder();
         DeltaState state = state(folder, part.version());
         DeltaTable table = state.table(folder);
-        var facts = new AddedFileFacts(table, table.bind(projection));
+        var facts =
+                new AddedFileFacts(table, table.bind(projection), part.version().flaws());
         var vectors = new DeletionVectors(folder);
         var text = new TableFileText();
         var wanted = new AtomicBoolean(true);

@@ -1,6 +1,7 @@
 package shardproof.input.delta;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,14 +25,14 @@ final class DeltaSchema extends TableSchema<JsonNode> {
     /**
      * A schema that is bound to a job.
      *
-     * @param partitioned the physical names of the partition columns
+     * @param partitions the partition columns by their physical names, compared or not
      * @param shifted those of the columns whose instants Spark may take in another zone than UTC, unless they name one
      * @param flaws those that every file has
      * @param indexed the columns whose bounds delta-rs expects of every file that has any
      */
     record Bound(
             TableBinding binding,
-            Set<String> partitioned,
+            Map<String, TableField> partitions,
             Set<String> shifted,
             Set<String> indexed,
             List<TableField> uncompared,

@@ -111,6 +111,10 @@ final class DeltaState {
         return replay.table(folder.root() + LogSegment.FOLDER, protocol, metadata);
     }
 
+    Set<JsonNode> removedPartitions() {
+        return replay.removedPartitions();
+    }
+
     JsonNode checkpointProtocol() {
         return protocol != null ? protocol : MissingNode.getInstance();
     }

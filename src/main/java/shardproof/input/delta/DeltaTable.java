@@ -9,8 +9,10 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import shardproof.common.Json;
@@ -154,12 +156,17 @@ final class DeltaTable {
                     flaws.add(new TableFile.Flaw(name, Misreading.REUSED_NAME));
                 }
             }
+            Map<String, TableField> described = new LinkedHashMap<>();
+            for (JsonNode column : partitions) {
+                Optional.ofNullable(fields.describe(column, fields.name(column)))
+                        .ifPresent(field -> described.put(fields.physicalName(column), field));
+            }
             return new DeltaSchema.Bound(
                     new TableBinding(
                             TableSettings.Format.DELTA,
                             mappingMode.equals("id") ? TableBinding.Match.IDS : TableBinding.Match.NAMES,
                             bound),
-                    partitions.stream().map(fields::physicalName).collect(toSet()),
+                    described,
                     partitions.stream()
                             .filter(column -> !inUtc && DeltaSchema.holdsInstants(column))
                             .map(fields::physicalName)

@@ -23,6 +23,7 @@ import shardproof.store.StoredFile;
  * The files of a log that make up one version: the newest whole checkpoint, and every commit after it.
  *
  * @param checkpointVersion or -1 if the commits start at 0
+ * @param checkpointsDiffer whether that version has another whole checkpoint, with another number of parts
  * @param compactions those that sum up some of the commits
  * @param checksum the version's own {@code .crc} file, which not all writers leave
  */
@@ -30,6 +31,7 @@ record LogSegment(
         long version,
         long checkpointVersion,
         List<StoredFile> checkpoint,
+        boolean checkpointsDiffer,
         List<StoredFile> commits,
         List<Compaction> compactions,
         @Nullable StoredFile checksum) {
@@ -104,10 +106,15 @@ record LogSegment(
         long end = version;
         compactions.removeIf(
                 compaction -> compaction.from <= start || compaction.to < compaction.from || compaction.to > end);
+        List<StoredFile> newest =
+                start < 0 ? List.of() : checkpoints.lastEntry().getValue();
         return new LogSegment(
                 version,
                 start,
-                start < 0 ? List.of() : checkpoints.lastEntry().getValue(),
+                newest,
+                checkpoints.entrySet().stream()
+                        .anyMatch(other -> other.getKey().version() == start
+                                && other.getValue().size() != newest.size()),
                 later,
                 compactions,
                 checksums.get(version));

@@ -22,6 +22,8 @@ final class Replay {
     /** How the first action for each file spells its path. */
     private final Map<FileAction.Key, String> touched = new HashMap<>();
 
+    private final Set<JsonNode> removedPartitions = new HashSet<>();
+
     private @Nullable JsonNode protocol;
     private @Nullable JsonNode metadata;
 
@@ -52,6 +54,11 @@ final class Replay {
     /** The files that have been added, and not removed again. */
     Collection<FileAction> added() {
         return added.values();
+    }
+
+    /** The partition values of the files that have been removed, as far as these commits give them. */
+    Set<JsonNode> removedPartitions() {
+        return removedPartitions;
     }
 
     /** Whether a file has been removed, or added anew. */
@@ -93,7 +100,8 @@ final class Replay {
                 if (kind.equals("add")) {
                     added.put(key, file);
                 } else {
-                    added.remove(key);
+                    FileAction removed = Objects.requireNonNullElse(added.remove(key), file);
+                    removedPartitions.add(removed.action().path("partitionValues"));
                 }
             }
         }

@@ -5,8 +5,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.TableMetadata;
@@ -64,7 +67,38 @@ final class DataFileFacts {
         uncompared = schema.uncompared(projection, table.schema().columns());
     }
 
-    TableFile describe(String path, DataFile file, RoaringBitmap deleted) throws InputException {
+    /** pyiceberg holds a filter against the summary of every manifest, even of one without live files. */
+    List<TableFile.Flaw> flawsOf(List<ManifestFile> manifests) {
+        Set<String> narrow = new TreeSet<>();
+        for (ManifestFile manifest : manifests) {
+            PartitionSpec spec = table.spec(manifest.partitionSpecId());
+            List<ManifestFile.PartitionFieldSummary> summaries = manifest.partitions();
+            int count = spec == null || summaries == null
+                    ? 0
+                    : Math.min(summaries.size(), spec.fields().size());
+            for (int index = 0; index < count; index++) {
+                String column =
+                        table.schema().findColumnName(spec.fields().get(index).sourceId());
+                Type type = spec.partitionType().fields().get(index).type();
+                if (column != null && isNarrow(type, summaries.get(index).lowerBound())) {
+                    narrow.add(column);
+                }
+            }
+        }
+        return narrow.stream()
+                .map(column -> new TableFile.Flaw(column, Misreading.NARROW_SUMMARY))
+                .toList();
+    }
+
+    private static boolean isNarrow(Type type, @Nullable ByteBuffer bound) {
+        return bound != null
+                && bound.remaining() == Integer.BYTES
+                && (type.typeId() == Type.TypeID.LONG || type.typeId() == Type.TypeID.DOUBLE);
+    }
+
+    /** The file gets the flaws {@code ofTable} besides its own. */
+    TableFile describe(String path, DataFile file, RoaringBitmap deleted, List<TableFile.Flaw> ofTable)
+            throws InputException {
         List<Long> offsets = file.splitOffsets();
         if (offsets != null && !offsets.isEmpty() && offsets.getFirst() > FIRST_ROW_GROUP_OFFSET) {
             throw InputException.at(
@@ -83,7 +117,7 @@ final class DataFileFacts {
                     file.lowerBounds(),
                     file.upperBounds(),
                     new Encoder(),
-                    new ArrayList<>(0));
+                    new ArrayList<>(ofTable));
             return new TableFile(
                     Objects.requireNonNullElse(table.uuid(), ""),
                     new TableBinding(TableSettings.Format.ICEBERG, match, bind(entry, fields, List.of(), claims)),
@@ -128,7 +162,8 @@ final class DataFileFacts {
                 }
                 bound.add(field);
             } else if (field.type() == ColumnType.STRUCT) {
-                bound.add(field.with(null, bind(entry, field.children(), names, claims)));
+                TableField struct = field.with(null, bind(entry, field.children(), names, claims));
+                bound.add(field.holdsDefault() ? misreadIfAbsent(struct) : struct);
             } else {
                 FieldClaim claim = claim(entry, field.id(), names);
                 if (!claim.claimsNothing()) {
@@ -143,8 +178,12 @@ final class DataFileFacts {
     private static TableField withPartition(TableField field, FieldClaim claim) {
         TableField bound = claim.bind(field);
         return bound.absent() != null && (bound.absent().equals(field.absent()) ? isMiscompared(field) : isZero(bound))
-                ? bound.declaring(new TableField.Declared(field.declared() != null, 0, true, null))
+                ? misreadIfAbsent(bound)
                 : bound;
+    }
+
+    private static TableField misreadIfAbsent(TableField field) {
+        return field.declaring(new TableField.Declared(field.declared() != null, 0, true, null));
     }
 
     /** pyiceberg holds a default of these types against a filter's value in another form. */
@@ -177,9 +216,7 @@ final class DataFileFacts {
                     "its column " + FileFault.quote(names.getLast())
                             + " was promoted from a date to a timestamp; have an engine rewrite the file");
         }
-        if (lower != null
-                && lower.remaining() == Integer.BYTES
-                && (type.typeId() == Type.TypeID.LONG || type.typeId() == Type.TypeID.DOUBLE)) {
+        if (isNarrow(type, lower)) {
             entry.flaws.add(new TableFile.Flaw(names.getFirst(), Misreading.NARROW_BOUNDS));
         }
         List<FieldClaim.Partition> partitions = new ArrayList<>();

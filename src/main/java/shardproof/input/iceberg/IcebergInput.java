@@ -118,8 +118,7 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
                         path, "it is " + file.format() + "; have an engine rewrite it as Parquet");
             }
             StoredFile named = TableFolder.named(path, file.fileSizeInBytes());
-            wanted.set(wanted.get()
-                    && visitor.test(text.toSplit(named, state.files().describe(path, file, deleted))));
+            wanted.set(wanted.get() && visitor.test(text.toSplit(named, state.describe(path, file, deleted))));
         };
         for (ManifestFile manifest : manifests) {
             new ManifestReading(folder, state.specs())

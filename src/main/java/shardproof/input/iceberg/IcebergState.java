@@ -25,10 +25,12 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.util.PartitionSet;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import shardproof.common.Json;
 import shardproof.format.FileFault;
 import shardproof.input.InputException;
 import shardproof.input.table.TableFaults;
+import shardproof.input.table.TableFile;
 import shardproof.input.table.TableFolder;
 import shardproof.input.table.TableProjection;
 import shardproof.store.StoredFile;
@@ -44,6 +46,7 @@ final class IcebergState {
     private final DataFileFacts files;
     private final @Nullable StoredFile manifestList;
     private final List<ManifestFile> manifests;
+    private final List<TableFile.Flaw> flaws;
     private @Nullable DeleteFiles deletes;
 
     private IcebergState(
@@ -59,6 +62,7 @@ final class IcebergState {
         this.files = files;
         this.manifestList = manifestList;
         this.manifests = manifests;
+        flaws = files.flawsOf(manifests);
     }
 
     static IcebergState read(TableProjection projection, TableFolder look, StoredFile metadata) throws IOException {
@@ -81,7 +85,8 @@ final class IcebergState {
         }
         StoredFile list = folder.require(folder.pathOf(snapshot.manifestListLocation()), -1);
         FetchedFile avro = new FetchedFile(folder, list);
-        IcebergState state = new IcebergState(folder, metadata, table, files, list, avro.parse(snapshot::allManifests));
+        IcebergState state =
+                avro.parse(io -> new IcebergState(folder, metadata, table, files, list, snapshot.allManifests(io)));
         if (!state.manifests.isEmpty()) {
             avro.requireWholeBlocks();
         }
@@ -111,8 +116,8 @@ final class IcebergState {
         return table.specsById();
     }
 
-    DataFileFacts files() {
-        return files;
+    TableFile describe(String path, DataFile file, RoaringBitmap deleted) throws InputException {
+        return files.describe(path, file, deleted, flaws);
     }
 
     List<ManifestFile> manifests() {

@@ -88,6 +88,10 @@ public abstract class TableSchema<F> {
             List<F> parts = own.type().isNested() ? children(field) : List.of();
             List<TableField> children =
                     beside(listed.map(Column::children).orElse(List.of()), SideSettings.NONE, parts);
+            if (listed.isPresent() && children.stream().anyMatch(TableField::holdsDefault)) {
+                // Only the fields that a file has can show where their struct is NULL.
+                children = beside(List.of(), SideSettings.NONE, parts);
+            }
             if ((own.type() == ColumnType.STRUCT || children.size() == parts.size())
                     && !(own.type().isNested() && children.isEmpty())) {
                 others.add(own.with(own.absent(), children).declaring(TableField.Declared.NOTHING));

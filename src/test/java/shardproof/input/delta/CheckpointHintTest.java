@@ -17,9 +17,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.common.Code;
-import shardproof.common.KnownBug;
 import shardproof.input.Inputs;
 import shardproof.job.Job;
+import shardproof.job.QueryEngine;
+import shardproof.job.TableSettings;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What Spark and delta-rs believe of a checkpoint without reading it. */
@@ -84,14 +85,24 @@ class CheckpointHintTest {
     }
 
     @Test
-    @KnownBug("delta-rs cannot open a table whose hint names the other of a version's two checkpoints")
     void aHintMustFitEachCheckpointOfItsVersion() throws Exception {
         writeTwoParts();
         delta.checkpoint(".checkpoint.parquet", List.of(protocol("v2Checkpoint"), metadata(COLUMNS, "", ""), add));
-        Files.writeString(
+        Path hint = Files.writeString(
                 delta.folder.resolve("_delta_log/_last_checkpoint"),
                 json("{'version': 1, 'parts': 2}").toString());
-        assertThatThrownBy(DeltaFolder.input(job)::snapshot).hasMessageContaining("_last_checkpoint");
+        assertThatThrownBy(() -> rows(job)).hasMessageContaining("_last_checkpoint");
+        assertThat(new Inputs(job, Inputs.LOCAL).refusal(DeltaFolder.input(job)))
+                .isEqualTo(Code.READ_BACK);
+        assertThat(rows(Inputs.inTable(job, TableSettings.Format.DELTA, List.of(QueryEngine.DELTA_RS))))
+                .hasSize(1);
+        Files.delete(hint);
+        assertThat(rows(job)).hasSize(1);
+        expect(true, json("{'version': 0}").toString());
+    }
+
+    private static List<String> rows(Job job) throws Exception {
+        return new Inputs(job, Inputs.LOCAL).rows(DeltaFolder.input(job));
     }
 
     private void writeTwoParts() throws IOException {
@@ -128,6 +139,6 @@ class CheckpointHintTest {
                     .isEqualTo(Code.TABLE_DAMAGED);
             Files.delete(file);
         }
-        assertThat(new Inputs(job, Inputs.LOCAL).rows(DeltaFolder.input(job))).hasSize(1);
+        assertThat(rows(job)).hasSize(1);
     }
 }

@@ -105,10 +105,7 @@ class DeltaReadingsTest {
             quoteCharacter = '`',
             value = {"null,", "'', empty"})
     void anEmptyPartitionValueIsNotNullToSpark(String value, String fault) throws Exception {
-        delta.commit(
-                protocol(),
-                metadata(COLUMNS, "'body'", ""),
-                with(delta.write("SELECT 1 AS id"), "'partitionValues': {'body': " + value + "}"));
+        commitPartition("'string'", "'body': " + value);
         assertReadsBack(fault);
     }
 
@@ -198,15 +195,67 @@ class DeltaReadingsTest {
         assertReadsBack(null);
     }
 
-    @Test
-    @KnownBug("delta-rs fails on a negative decimal in an uncompared partition")
-    void anUncomparedPartitionMustBeReadable() throws Exception {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'decimal(9,2)'            | 'body': '70.50'                       |
+            'decimal(2,2)'            | 'body': '0.00'                        |
+            'decimal(12,10)'          | 'body': '1.0E-9'                      |
+            'decimal(9,2)'            | 'body': '-70.50'                      | negative
+            'decimal(9,2)'            | 'body': '70.5'                        | decimal places
+            'decimal(4,2)'            | 'body': '1.234'                       | not one of its type
+            'decimal(4,2)'            | 'body': '123.40'                      | not one of its type
+            'byte'                    | 'body': '-128'                        |
+            'byte'                    | 'body': '128'                         | not one of its type
+            'long'                    | 'body': '5.0'                         | not one of its type
+            'long'                    | 'Body': '5'                           | not one of its type
+            'long'                    | 'body': null                          |
+            'long', 'nullable': false | 'body': null                          | not one of its type
+            'long'                    | 'body': ''                            | empty
+            'string'                  | 'body': ''                            |
+            'boolean'                 | 'body': 'true'                        |
+            'boolean'                 | 'body': '1'                           | not one of its type
+            'double'                  | 'body': 'inf'                         |
+            'double'                  | 'body': 'one'                         | not one of its type
+            'date'                    | 'body': '9999-12-31'                  |
+            'date'                    | 'body': '+10000-01-01'                | outside the years
+            'date'                    | 'body': '2024-13-45'                  | not one of its type
+            'timestamp'               | 'body': '2024-01-31 23:00:00'         |
+            'timestamp'               | 'body': '2024-01-31T23:00:00.000000Z' |
+            'timestamp'               | 'body': '2024-01-31'                  | not one of its type
+            """)
+    void anUncomparedPartitionMustBeReadable(String type, String value, String fault) throws Exception {
         job = Inputs.withArchive(Inputs.job(delta.folder, "id int"), leavingOut("body"));
-        delta.commit(
-                protocol(),
-                metadata(COLUMNS.replace("string", "decimal(9,2)"), "'body'", ""),
-                with(delta.write("SELECT 1 AS id"), "'partitionValues': {'body': '-70.50'}"));
-        assertReadsBack("negative");
+        commitPartition(type, value);
+        assertReadsBack(fault);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"decimal, 'decimal(4,2)', 1.5, decimal places", "bool, boolean, 1, not one of its type"})
+    void soMustAComparedOneThatOnlyThisReaderParses(String compared, String type, String value, String fault)
+            throws Exception {
+        job = Inputs.job(delta.folder, "id int", "body " + compared);
+        commitPartition("'" + type + "'", "'body': '" + value + "'");
+        assertReadsBack(fault);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, false,", "a, false, removed file", "a, true, removed file"})
+    void andThatOfARemovedFileUntilACheckpoint(String value, boolean checkpointed, String fault) throws Exception {
+        job = Inputs.job(delta.folder, "id int", "body int");
+        String partition = "'partitionValues': {'body': '" + value + "'}";
+        ObjectNode old = with(delta.write("SELECT 1 AS id"), partition);
+        delta.commit(protocol(), metadata(COLUMNS, "'body'", ""), old);
+        ObjectNode removal = remove(old);
+        if (checkpointed) {
+            delta.checkpoint(".checkpoint.parquet", List.of(protocol(), metadata(COLUMNS, "'body'", ""), old));
+            removal.withObject("/remove/partitionValues").put("body", value);
+        }
+        ObjectNode retyped = metadata(COLUMNS.replace("string", "long"), "'body'", "");
+        ObjectNode add = with(delta.write("SELECT 1 AS id"), "'partitionValues': {'body': '5'}");
+        delta.commit(retyped, removal, add);
+        assertReadsBack(fault);
+        delta.checkpoint(".checkpoint.parquet", List.of(protocol(), retyped, add));
+        assertReadsBack(null);
     }
 
     @Test
@@ -377,6 +426,13 @@ class DeltaReadingsTest {
                 ".checkpoint.parquet",
                 List.of(protocol(), metadata(COLUMNS.replace("string", "boolean"), "", ""), add));
         assertThat(Inputs.splits(DeltaFolder.input(job)).getFirst().identity()).isEqualTo(before);
+    }
+
+    private void commitPartition(String type, String value) throws IOException {
+        delta.commit(
+                protocol(),
+                metadata(COLUMNS.replace("'string'", type), "'body'", ""),
+                with(delta.write("SELECT 1 AS id"), "'partitionValues': {" + value + "}"));
     }
 
     private void commit(String type, ObjectNode add) throws IOException {

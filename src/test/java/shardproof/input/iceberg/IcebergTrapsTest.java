@@ -43,6 +43,7 @@ import org.apache.iceberg.expressions.Literal;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
@@ -55,7 +56,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.Code;
-import shardproof.common.KnownBug;
 import shardproof.format.FileFault;
 import shardproof.format.LibraryWriter;
 import shardproof.input.Inputs;
@@ -320,31 +320,20 @@ class IcebergTrapsTest {
     @ParameterizedTest
     @CsvSource({"day date, a default that is", "'nest struct<old: int, young: string>', its struct is NULL"})
     void someDefaultsMisleadFilters(String column, String cause) throws Exception {
-        var nest = Types.StructType.of(optional(3, "old", Types.LongType.get()));
-        iceberg = new IcebergFolder(
-                folder,
-                3,
-                new Schema(optional(1, "id", Types.LongType.get()), optional(2, "nest", nest)),
-                PartitionSpec.unpartitioned());
-        iceberg.append(iceberg.write(
-                "FROM (VALUES (1, {old: 5}), (2, NULL)) t(id, nest)",
-                "FIELD_IDS {id: 1, nest: {__duckdb_field_id: 2, old: 3}}",
-                2));
+        createWithNest("NULL");
         iceberg.table
                 .updateSchema()
                 .addColumn("day", Types.DateType.get(), Literal.of(5))
                 .addColumn("nest", "young", Types.StringType.get(), null, Literal.of("y"))
                 .commit();
-        job = Inputs.withArchive(
-                Inputs.job(folder, "id int", column),
-                new SideSettings(null, Map.of(), List.of(column.startsWith("day") ? "nest" : "day"), List.of()));
+        job = leavingOut(Inputs.job(folder, "id int", column), column.startsWith("day") ? "nest" : "day");
         assertMisleadsOnlyPyiceberg(cause);
     }
 
     @Test
     void soDoesThatOfAnUncomparedDate() throws Exception {
         create(3);
-        job = Inputs.withArchive(job, new SideSettings(null, Map.of(), List.of("day", "count"), List.of()));
+        job = leavingOut(job, "day", "count");
         List<StoredFile> before = identities();
         iceberg.table
                 .updateSchema()
@@ -358,40 +347,72 @@ class IcebergTrapsTest {
         assertMisleadsOnlyPyiceberg("a default that is");
     }
 
-    @Test
-    @KnownBug("pyiceberg's filters can miss rows by the default of an uncompared field in a struct")
-    void andThatOfAnUncomparedField() throws Exception {
-        var nest = Types.StructType.of(optional(3, "old", Types.LongType.get()));
-        iceberg = new IcebergFolder(
-                folder,
-                3,
-                new Schema(optional(1, "id", Types.LongType.get()), optional(2, "nest", nest)),
-                PartitionSpec.unpartitioned());
-        iceberg.append(iceberg.write(
-                "SELECT 1 AS id, {old: 5} AS nest", "FIELD_IDS {id: 1, nest: {__duckdb_field_id: 2, old: 3}}", 1));
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {old: 6} | true  | a default that is
+            NULL     | false | its struct is NULL
+            {old: 6} | false |
+            """)
+    void andThatOfAnUncomparedField(String second, boolean date, String cause) throws Exception {
+        createWithNest(second);
+        Type type = date ? Types.DateType.get() : Types.IntegerType.get();
         iceberg.table
                 .updateSchema()
-                .addColumn("nest", "day", Types.DateType.get(), null, Literal.of(5))
+                .addColumn("nest", "young", type, null, Literal.of(5))
                 .commit();
-        job = Inputs.withArchive(
-                Inputs.job(folder, "id int"), new SideSettings(null, Map.of(), List.of("nest"), List.of()));
-        assertThatThrownBy(this::rows).hasMessageContaining("a default that is");
+        for (Job each : List.of(
+                leavingOut(Inputs.job(folder, "id int"), "nest"),
+                leavingOut(Inputs.job(folder, "id int", "nest struct<old: int>"), "nest.young"))) {
+            job = each;
+            if (cause == null) {
+                assertThat(rows()).hasSize(2);
+            } else {
+                assertMisleadsOnlyPyiceberg(cause);
+            }
+        }
     }
 
-    @Test
-    @KnownBug("pyiceberg's filters fail on a widened partition column without bounds")
-    void aWidenedPartitionMayNotKeepItsNarrowSummary() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStructThatTheFileLacksIsNullToo(boolean compared) throws Exception {
+        createWithNest("{old: 6}");
+        iceberg.table
+                .updateSchema()
+                .deleteColumn("nest")
+                .addColumn("later", Types.StructType.of(optional(9, "old", Types.LongType.get())))
+                .commit();
+        Job without = leavingOut(Inputs.job(folder, "id int"), "later");
+        job = without;
+        assertThat(rows()).hasSize(2);
+        iceberg.table
+                .updateSchema()
+                .addColumn("later", "young", Types.IntegerType.get(), null, Literal.of(5))
+                .commit();
+        job = compared ? Inputs.job(folder, "id int", "later struct<old: int, young: int>") : without;
+        assertMisleadsOnlyPyiceberg("its struct is NULL");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id", "id_trunc", "id_bucket"})
+    void aWidenedPartitionMayNotKeepItsNarrowSummary(String partition) throws Exception {
         var schema =
                 new Schema(optional(1, "id", Types.IntegerType.get()), optional(2, "body", Types.StringType.get()));
-        iceberg = new IcebergFolder(
-                folder,
-                2,
-                schema,
-                PartitionSpec.builderFor(schema).identity("id").build());
-        iceberg.append(iceberg.write("SELECT 1 AS id, 'b' AS body", IDS, 1).withPartitionPath("id=1"));
-        iceberg.table.updateSchema().updateColumn("id", Types.LongType.get()).commit();
+        PartitionSpec.Builder spec = PartitionSpec.builderFor(schema);
+        switch (partition) {
+            case "id" -> spec.identity("id");
+            case "id_trunc" -> spec.truncate("id", 2);
+            default -> spec.bucket("id", 1);
+        }
+        iceberg = new IcebergFolder(folder, 2, schema, spec.build());
+        iceberg.append(iceberg.write("SELECT 0 AS id, 'b' AS body", IDS, 1).withPartitionPath(partition + "=0"));
         job = Inputs.job(folder, "id int", "body string");
-        assertThatThrownBy(this::rows).hasMessageContaining("narrower");
+        assertThat(rows()).hasSize(1);
+        iceberg.table.updateSchema().updateColumn("id", Types.LongType.get()).commit();
+        if (partition.equals("id_bucket")) {
+            assertThat(rows()).hasSize(1);
+        } else {
+            assertMisleadsOnlyPyiceberg("narrower");
+        }
     }
 
     @Test
@@ -782,6 +803,24 @@ class IcebergTrapsTest {
     private DeleteFile createWithoutTheFirstRow() throws IOException {
         DataFile data = create(2);
         return iceberg.delete(iceberg.positions(data, List.of(0L)));
+    }
+
+    /** Two rows, of which the second has this struct. */
+    private void createWithNest(String second) throws IOException {
+        var nest = Types.StructType.of(optional(3, "old", Types.LongType.get()));
+        iceberg = new IcebergFolder(
+                folder,
+                3,
+                new Schema(optional(1, "id", Types.LongType.get()), optional(2, "nest", nest)),
+                PartitionSpec.unpartitioned());
+        iceberg.append(iceberg.write(
+                "FROM (VALUES (1, {old: 5}), (2, " + second + ")) t(id, nest)",
+                "FIELD_IDS {id: 1, nest: {__duckdb_field_id: 2, old: 3}}",
+                2));
+    }
+
+    private static Job leavingOut(Job job, String... columns) {
+        return Inputs.withArchive(job, new SideSettings(null, Map.of(), List.of(columns), List.of()));
     }
 
     private void assertMisleadsOnlyPyiceberg(String cause) throws Exception {
