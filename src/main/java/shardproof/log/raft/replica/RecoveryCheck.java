@@ -24,6 +24,12 @@ final class RecoveryCheck {
     private static final Duration MAKE_WAY = Duration.ofSeconds(2);
     private static final Duration POLL = Duration.ofMillis(2);
 
+    /**
+     * A deletion needs a whole reading and perhaps a mark, which are several requests in turn. A peer counts as sound after
+     * one request within a second, so on a store that is slow for all, an earlier hand-over would only begin the wait anew.
+     */
+    private static final Duration MAKE_WAY_FOR_DELETION = Duration.ofSeconds(8);
+
     private final Replica replica;
     private final long term;
     private final HighWaterMarkStore marks;
@@ -68,7 +74,7 @@ final class RecoveryCheck {
     private Optional<String> readUntil(BooleanSupplier covered, Log.Stake stake) {
         var waited = Stopwatch.createStarted();
         Duration nextReading = RETRY;
-        Duration nextHandOver = MAKE_WAY;
+        Duration nextHandOver = stake == Log.Stake.DELETION ? MAKE_WAY_FOR_DELETION : MAKE_WAY;
         Future<Marks> reading = marks.beginReading();
         Marks last = Marks.NOT_YET;
         while (!covered.getAsBoolean()) {

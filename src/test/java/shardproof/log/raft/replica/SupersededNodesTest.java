@@ -81,6 +81,24 @@ class SupersededNodesTest {
 
     @Test
     @Execution(CONCURRENT)
+    void aLeaderWhoseReadingIsMerelySlowFinishesItForADeletion() throws IOException {
+        try (var cluster = serving()) {
+            Node leader = cluster.write();
+            // A reading takes two rounds of requests. The peers always look better off, as they can on an equally slow store.
+            leader.hook = (method, _, request) -> {
+                TestCluster.sleep(method.startsWith("write") ? 0 : 2_000);
+                return request.call();
+            };
+            Log log = leader.log;
+
+            for (int gate = 0; gate < 3; gate++) {
+                assertThat(log.ruleOutRecovery(DELETION).join()).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void anOldNodeThatDoesNotKnowWhoIsRevokedAdvisesNoRecovery() throws IOException {
         try (var cluster = serving()) {
             cluster.stop();
