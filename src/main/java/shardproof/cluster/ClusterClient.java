@@ -227,6 +227,10 @@ public final class ClusterClient implements Api {
             if (response.status() == Problem.NOT_LEADER) {
                 throw new IOException(response.parse(Problem.class).error());
             }
+            if (response.status() == HttpURLConnection.HTTP_NOT_FOUND) {
+                throw new BadInputException("a control node runs another version of shardproof than this one."
+                        + " Install one version on every node and client, and restart the nodes");
+            }
             fence.admit(response.epoch());
             answeredIn.accept(response.epoch());
             if (response.status() == HttpURLConnection.HTTP_OK) {

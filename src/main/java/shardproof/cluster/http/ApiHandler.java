@@ -104,7 +104,7 @@ final class ApiHandler {
     void handle(ServerExchange exchange) throws IOException {
         stateEpoch(exchange, backend.epoch());
         try {
-            route(exchange, exchange.path());
+            route(exchange, Routes.plain(exchange.path()));
         } catch (RuntimeException e) {
             HttpFailure failure = failure(e);
             send(exchange, failure.status(), Content.json(failure.problem()));
@@ -125,7 +125,11 @@ final class ApiHandler {
         }
         if (requestType != null) {
             requireMethod(exchange, "POST");
-            hold(exchange, requestType, authenticate(exchange));
+            Token caller = authenticate(exchange);
+            if (path.equals(exchange.path())) {
+                refuseEarlierClient(exchange);
+            }
+            hold(exchange, requestType, caller);
         } else if (path.equals(Routes.EXCHANGE)) {
             requireMethod(exchange, "GET");
             authenticate(exchange);
@@ -160,6 +164,17 @@ final class ApiHandler {
             send(exchange, HTTP_OK, file);
         } else {
             throw new HttpFailure(HTTP_NOT_FOUND, "no such path; do client and cluster run the same version?");
+        }
+    }
+
+    /** Up to 0.7.0, shardproof posted to the paths that scripts use. Such a client would pass over alarms. */
+    private static void refuseEarlierClient(ServerExchange exchange) {
+        if (exchange.header(Routes.EXCHANGE_HEADER) != null
+                && Objects.toString(exchange.header("User-Agent"), "").startsWith("Java/")) {
+            throw new HttpFailure(
+                    HTTP_BAD_REQUEST,
+                    "this is an earlier version of shardproof than the cluster runs, so upgrade it."
+                            + " A program of your own must name itself in 'User-Agent'");
         }
     }
 

@@ -126,7 +126,7 @@ public final class ControlTransport {
         if (name != null) {
             headers.put(Routes.NAME_HEADER, name);
         }
-        return exchange(server, path, json, headers, exchange);
+        return exchange(server, Routes.asOwn(path), json, headers, exchange);
     }
 
     private Response exchange(

@@ -34,7 +34,24 @@ public final class Routes {
     /** Where the leader asks another control node where it finds a job's folders. No client does. */
     public static final String VOTE = "/v1/vote";
 
+    private static final String API = "/v1/";
+
+    /**
+     * Takes the place of {@link #API} in what shardproof itself posts, so that a node of another version finds no such path
+     * and does nothing. Raise the number whenever a client would misread or pass over a part of another version's replies.
+     */
+    private static final String OWN_API = API + "client-2/";
+
     private Routes() {}
+
+    static String asOwn(String path) {
+        return OWN_API + path.substring(API.length());
+    }
+
+    /** Undoes {@link #asOwn}, and leaves any other path as it is. */
+    static String plain(String path) {
+        return path.startsWith(OWN_API) ? API + path.substring(OWN_API.length()) : path;
+    }
 
     public static String path(Class<?> requestType) {
         return requestType.getAnnotation(Route.class).value();
