@@ -31,7 +31,7 @@ Models drew these from 0.7.0's journal and code, or saw them once.
 | A revoked worker's passed audit stays. | [Fixed](bugs/revocation-spares-last-audit.md), in ledger format 11 |
 | `offenders` works on after its reader has ended. | [Fixed](bugs/offenders-works-on-without-a-reader.md) |
 | `inspect-evidence --key` without a key exits with 1. | [Fixed](bugs/missing-key-looks-like-forgery.md) |
-| `init` on a full disk leaves an empty job file. | Open, without a test |
+| `init` on a full disk leaves an empty job file. | [Fixed](bugs/init-leaves-cut-job-file.md) |
 | `retire --shards` passes over a shard that the job lacks. | Open, without a test. `--shards 0,7` on a job of one shard retired shard 0, named just that, and exited with 0. |
 | If no worker can list, `verify --json` keeps an old VERIFIED. | It does, and exits with 3. Unchanged, since a verdict stands until a listing shows a change, and the gate makes its own listing. |
 | A worker that dies while fetching ahead gets a sound file refused. | Fixed, with `LostWorkerTest.aFileThatStopsWorkersWhileItIsFetchedIsNotTakenForTheOneBefore` |

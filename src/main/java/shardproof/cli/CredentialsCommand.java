@@ -61,7 +61,7 @@ final class CredentialsCommand {
             throw new BadInputException(folder.path + " already holds a cluster's credentials; see 'credentials add'");
         }
         var set = new CredentialSet(folder.path);
-        set.complete(members, Objects.requireNonNullElse(hosts, List.of()));
+        set.create(members, Objects.requireNonNullElse(hosts, List.of()));
         members.forEach(
                 member -> say(set.of(member).folder(), "copy to " + member.api().getHost()));
         say(set.of(Role.WORKER).folder(), "copy to every worker");

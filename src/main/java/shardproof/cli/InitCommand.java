@@ -5,7 +5,6 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -148,9 +147,15 @@ final class InitCommand extends Subcommand {
 
     private void write(String text, List<String> warnings) throws IOException {
         try {
-            Files.writeString(out, text, StandardOpenOption.CREATE_NEW);
+            Files.createFile(out);
         } catch (IOException e) {
             throw LostOutputException.of(out, e);
+        }
+        try {
+            Files.writeString(out, text);
+        } catch (IOException e) {
+            // A part of a job may be a valid job.
+            throw LostOutputException.takingBack(out, e, List.of(out));
         }
         text.lines().forEach(this::say);
         say("");

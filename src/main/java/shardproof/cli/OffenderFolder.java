@@ -23,6 +23,7 @@ import shardproof.api.FullList;
 import shardproof.api.Request;
 import shardproof.common.BadInputException;
 import shardproof.common.Json;
+import shardproof.common.LostOutputException;
 import shardproof.common.Parallel;
 import shardproof.control.LocalService;
 import shardproof.format.keys.KeyFile;
@@ -66,11 +67,23 @@ final class OffenderFolder implements Closeable {
             taken.add(LocalService.workFolder(state));
         }
         requireOutside(taken);
-        Files.createDirectories(folder);
+        try {
+            Files.createDirectories(folder);
+        } catch (IOException e) {
+            throw LostOutputException.of(folder, e);
+        }
     }
 
     /** A list without keys gets one empty file, since engines refuse a pattern that matches none. */
     void fetch(Api service, FullList list) throws IOException {
+        try {
+            writeDrafts(service, list);
+        } catch (IOException e) {
+            throw LostOutputException.of(folder, e);
+        }
+    }
+
+    private void writeDrafts(Api service, FullList list) throws IOException {
         dropDrafts();
         BiFunction<Ref, Integer, byte[]> blocks =
                 (object, block) -> service.call(new Request.OffenderBlock(job.name(), list.id(), object, block))
@@ -99,10 +112,16 @@ final class OffenderFolder implements Closeable {
     }
 
     void publish() throws IOException {
-        for (int file = 0; file < files; file++) {
-            Files.move(draft(file), folder.resolve(String.format(Locale.ROOT, "part-%05d.parquet", file)));
+        List<Path> parts = new ArrayList<>();
+        try {
+            for (int file = 0; file < files; file++) {
+                parts.add(
+                        Files.move(draft(file), folder.resolve(String.format(Locale.ROOT, "part-%05d.parquet", file))));
+            }
+            Files.createFile(folder.resolve("_SUCCESS"));
+        } catch (IOException e) {
+            throw LostOutputException.takingBack(folder, e, parts);
         }
-        Files.createFile(folder.resolve("_SUCCESS"));
     }
 
     @Override

@@ -5,11 +5,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import shardproof.api.Role;
 import shardproof.cluster.access.Authority;
 import shardproof.cluster.access.Credential;
 import shardproof.cluster.access.Token;
 import shardproof.common.BadInputException;
+import shardproof.common.LostOutputException;
 
 /** The credentials that a cluster starts with: one for each control node, and one named after each other role. */
 public record CredentialSet(Path folder) {
@@ -17,18 +19,40 @@ public record CredentialSet(Path folder) {
 
     /** Makes whichever are missing. */
     public void complete(List<Member> controls) throws IOException {
-        complete(controls, List.of());
+        validate(controls, List.of());
+        issueMissing(Authority.exists(folder) ? Authority.open(folder) : Authority.create(folder), controls, List.of());
     }
 
-    /** Every control node is also reached under {@code sharedHosts}, such as the name of a load balancer. */
-    public void complete(List<Member> controls, List<String> sharedHosts) throws IOException {
+    /**
+     * Makes a new authority and its credentials, or else none of them.
+     *
+     * @param sharedHosts further names of every control node, such as a load balancer's
+     */
+    public void create(List<Member> controls, List<String> sharedHosts) throws IOException {
+        validate(controls, sharedHosts);
+        Authority authority = Authority.create(folder);
+        Stream<Path> missing = Stream.concat(
+                        controls.stream().map(this::of), SHARED.stream().map(this::of))
+                .map(Credential::folder)
+                .filter(Files::notExists);
+        List<Path> made = Stream.concat(missing, Stream.of(authority.folder())).toList();
+        try {
+            issueMissing(authority, controls, sharedHosts);
+        } catch (IOException e) {
+            throw LostOutputException.takingBack(folder, e, made);
+        }
+    }
+
+    private static void validate(List<Member> controls, List<String> sharedHosts) {
         controls.forEach(control -> Authority.validate(control.name(), sharedHosts));
         for (Role role : SHARED) {
             if (controls.stream().anyMatch(control -> control.name().equals(Token.label(role)))) {
                 throw new BadInputException("--controls: the name '" + Token.label(role) + "' is taken by a role");
             }
         }
-        Authority authority = Authority.exists(folder) ? Authority.open(folder) : Authority.create(folder);
+    }
+
+    private void issueMissing(Authority authority, List<Member> controls, List<String> sharedHosts) throws IOException {
         for (Member control : controls) {
             if (Files.notExists(of(control).folder())) {
                 authority.issue(

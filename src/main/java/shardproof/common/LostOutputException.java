@@ -7,6 +7,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
+import java.util.List;
 
 /** A command could not save its own output, as on a full disk. Waiting for the service would not help. */
 public final class LostOutputException extends IOException {
@@ -14,6 +15,18 @@ public final class LostOutputException extends IOException {
 
     private LostOutputException(String message, IOException cause) {
         super(message, cause);
+    }
+
+    /** Like {@link #of}, after it has deleted the files and folders that the command has {@code made}, which would be in the way of a repeat. */
+    public static IOException takingBack(Path path, IOException failure, List<Path> made) {
+        for (Path each : made) {
+            try {
+                FileTrees.deleteIfExists(each);
+            } catch (IOException cleaning) {
+                failure.addSuppressed(cleaning);
+            }
+        }
+        return of(path, failure);
     }
 
     /** What to throw for a failed write to {@code path}. A path that the caller got wrong keeps its own exception. */

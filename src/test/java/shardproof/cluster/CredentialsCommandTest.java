@@ -55,6 +55,20 @@ class CredentialsCommandTest {
     }
 
     @Test
+    void whatAKilledCommandHasLeftCountsAsNoCredential() throws IOException {
+        Path draft = Files.createDirectory(folder.resolve(".draft-7f"));
+        try (var files = Files.newDirectoryStream(folder.resolve("a"), "*.pem")) {
+            for (Path file : files) {
+                Files.copy(file, draft.resolve(file.getFileName()));
+            }
+        }
+
+        assertThat(Result.run("credentials", "renew", "--dir", folder).expect(0).out())
+                .contains("ana")
+                .doesNotContain(".draft");
+    }
+
+    @Test
     void theAuthorityAloneRevokesWhatItHasIssued() throws IOException {
         Path safe = Files.createDirectory(root.resolve("safe"));
         Files.move(folder.resolve("authority"), safe.resolve("authority"));

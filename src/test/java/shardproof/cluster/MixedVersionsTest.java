@@ -45,7 +45,8 @@ class MixedVersionsTest {
         String url = "https://127.0.0.1:" + old.getAddress().getPort();
         old.createContext("/", exchange -> {
             switch (exchange.getRequestURI().getPath()) {
-                case "/v1/node" -> send(exchange, 200, new NodeHealth("a", NodeHealth.State.LEADER, "", List.of(url), null));
+                case "/v1/node" ->
+                    send(exchange, 200, new NodeHealth("a", NodeHealth.State.LEADER, "", List.of(url), null));
                 case "/v1/overview" -> send(exchange, 200, FakeControls.DEPLOYMENT);
                 default -> send(exchange, 404, new Problem("no such path", null));
             }

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import shardproof.api.Role;
 import shardproof.common.BadInputException;
+import shardproof.common.LostOutputException;
 import shardproof.common.Pem;
 import shardproof.common.PrivateFiles;
 
@@ -33,6 +34,7 @@ import shardproof.common.PrivateFiles;
 public final class Authority {
     private static final String OWN_FOLDER = "authority";
     private static final String KEY_FILE = "authority.key";
+    private static final String DRAFT = ".draft-";
 
     private final Path folder;
     private final Credential own;
@@ -72,6 +74,11 @@ public final class Authority {
             throw new IllegalStateException(e);
         }
         return new Authority(folder);
+    }
+
+    /** Its own, which makes {@link #exists} true. */
+    public Path folder() {
+        return own.folder();
     }
 
     /** Throws unless the name and hosts would do for a credential. */
@@ -229,6 +236,7 @@ public final class Authority {
     private List<Credential> holding(String file) throws IOException {
         try (Stream<Path> credentials = Files.list(folder)) {
             return credentials
+                    .filter(credential -> !credential.getFileName().toString().startsWith(DRAFT))
                     .filter(credential -> Files.exists(credential.resolve(file)))
                     .sorted()
                     .map(Credential::new)
@@ -240,7 +248,7 @@ public final class Authority {
         try {
             PrivateFiles.replace(file, content.getBytes(StandardCharsets.UTF_8));
         } catch (IOException e) {
-            throw new IOException("cannot write " + file + ": " + e.getMessage(), e);
+            throw LostOutputException.of(file, e);
         }
     }
 
@@ -250,12 +258,17 @@ public final class Authority {
 
     /** The folder appears whole or not at all. */
     private static void publish(Path target, Map<String, String> files) throws IOException {
-        Path draft = target.resolveSibling(".draft-" + UUID.randomUUID());
-        PrivateFiles.createFolder(draft);
-        for (Map.Entry<String, String> file : files.entrySet()) {
-            write(draft.resolve(file.getKey()), file.getValue());
+        Path draft = target.resolveSibling(DRAFT + UUID.randomUUID());
+        try {
+            PrivateFiles.createFolder(draft);
+            for (Map.Entry<String, String> file : files.entrySet()) {
+                PrivateFiles.replace(
+                        draft.resolve(file.getKey()), file.getValue().getBytes(StandardCharsets.UTF_8));
+            }
+            PrivateFiles.rename(draft, target);
+        } catch (IOException e) {
+            throw LostOutputException.takingBack(target, e, List.of(draft));
         }
-        PrivateFiles.rename(draft, target);
     }
 
     private String controlCertificate(String name, List<String> hosts, PublicKey subject)

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.TreeSet;
+import shardproof.common.LostOutputException;
 import shardproof.common.PrivateFiles;
 
 /**
@@ -38,7 +39,11 @@ record Register(Path folder) {
     void add(String name) throws IOException {
         Set<String> names = names();
         names.add(name);
-        PrivateFiles.replace(file(), (String.join("\n", names) + "\n").getBytes(UTF_8));
+        try {
+            PrivateFiles.replace(file(), (String.join("\n", names) + "\n").getBytes(UTF_8));
+        } catch (IOException e) {
+            throw LostOutputException.of(file(), e);
+        }
     }
 
     private Path file() {

@@ -84,7 +84,8 @@ class SupersededNodesTest {
     void aLeaderWhoseReadingIsMerelySlowFinishesItForADeletion() throws IOException {
         try (var cluster = serving()) {
             Node leader = cluster.write();
-            // A reading takes two rounds of requests. The peers always look better off, as they can on an equally slow store.
+            // A reading takes two rounds of requests. The peers always look better off, as they can on an equally slow
+            // store.
             leader.hook = (method, _, request) -> {
                 TestCluster.sleep(method.startsWith("write") ? 0 : 2_000);
                 return request.call();
