@@ -6,7 +6,7 @@
 
 **Cause.** Only the ledger knew the selector's folder, whose name was random.
 
-**Fix.** Such folders begin with a fixed mark. Each recorded `erase`, and each run of a restored or recovered job, deletes those that the ledger does not know. A new leader does not, since a bundle may be about to bring the erasure back. Folders that 0.7.0 wrote have no mark.
+**Fix.** Such folders begin with a fixed mark. Each recorded `erase` deletes those that the ledger does not know. So does a run of a restored or recovered job, [after a week](open-erasure-loses-its-count.md). A new leader does not, since a bundle may be about to bring the erasure back. Folders that 0.7.0 wrote have no mark.
 
 **Cost.** One short listing of scratch each time.
 

@@ -10,7 +10,7 @@ the late row to what that had lost already.
 
 **Fix.** A top-up beside a whole base takes its remainder from the archive. Otherwise an obligation's remainder is preferred to a verdict's.
 
-**Cost.** None. It can still happen if the first verdict passed a check or was accepted, its source was kept, and the erasure had begun. That is `RandomOperatorMovesTest.aCheckedLateRowIsAddedBackOnce`.
+**Cost.** None. A first verdict that had passed a check or was accepted needed [another fix](checked-late-row-added-back-twice.md).
 The case before the erasure has begun needed [a second fix](top-up-rests-on-unbegun-erasure.md).
 
 **Test.** `WithdrawnErasureTest.aSelectedLateRowWasVerifiedBeforeAndDuringIt`.

@@ -1,11 +1,13 @@
-# A default could be edited after a partly failed audit had used it
+# A default could be edited after an audit had passed with it
 
 **Found by** the random operator (a model wrote its oracle), with seed 46044.
 
-**How it showed.** A released job gained a column with the default 0. One shard passed an audit with it, while the other failed. The archive was rewritten with 1 in that column, the default was edited to match, and the first shard passed again. `e9275759` does the same.
+**How it showed.** A released job gained a column with the default 0. One shard passed an audit with it, while the other failed. The archive was rewritten with 1 in that column, the default was edited to match, and the first shard passed again.
 
-**Cause.** Not traced. The default is probably recorded only for audits that pass as a whole.
+**Cause.** The other shard's failure had no part in it. An audit recorded its defaults only if its job file was not the kept one, and the kept job's were recorded by a VERIFIED. A shard whose source is refused has no such verdict, but can pass its audit.
 
-**Fix.** None has been tried. **The bug is open.**
+**Fix.** Every audit of the job's own archive records its defaults for the shards that pass. The ledger's command is as it was.
 
-**Test.** `RandomOperatorMovesTest.aPartlyFailedAuditFixesADefaultToo`, which is expected to fail.
+**Cost.** The entry of such an audit holds the job, if that has an optional column or a default. Audits that were recorded before this fix have fixed no default.
+
+**Test.** `AddedDefaultTest.soDoesOneOfTheKeptJobWhileItsSourceIsRefused` and `RandomOperatorMovesTest.aPartlyFailedAuditFixesADefaultToo`.

@@ -118,12 +118,19 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
         List<String> warnings = rule.warnings(ids);
         List<ActRecord> records = Lists.transform(acts, Statements::record);
         Command.Stamp stamp = environment.stamp(caller.name());
-        Act act = ActRule.act(
+        Act counted = ActRule.act(
                 new ActRule.Decree(idOf(name), Act.Type.WITHDRAW, job, stamp.by(), stamp.at(), request.reason()),
                 ids,
                 records.stream().flatMap(each -> each.columns().stream()).toList(),
                 records.stream().mapToLong(ActRecord::rows).sum(),
                 List.of());
+        Act act = counted.stating(Statements.record(counted)
+                .erasing(
+                        records.stream()
+                                .flatMap(each -> each.jobs().stream())
+                                .distinct()
+                                .toList(),
+                        records.stream().allMatch(each -> each.exact() == null)));
         return commit(caller, request, name, act).thenApply(acted -> acted.warning(warnings));
     }
 

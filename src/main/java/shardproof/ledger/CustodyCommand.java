@@ -87,7 +87,7 @@ public sealed interface CustodyCommand extends Command
     /**
      * Records an audit that has ended, once for each id.
      *
-     * @param readAs the audit's job file, if it has the kept job's archive but is another
+     * @param readAs the audit's job file, if it has the kept job's archive and a column that files may lack
      */
     @JsonTypeName("RecordAudit")
     record RecordAudit(

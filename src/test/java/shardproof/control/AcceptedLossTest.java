@@ -179,6 +179,32 @@ class AcceptedLossTest extends OnErasures {
         assertThat(site.release(0, null).code()).isEqualTo(restored == 3 ? null : Code.RELEASED_ROWS_AT_RISK);
     }
 
+    /** The archive then equals an earlier verdict's, whose source is not the one that is left. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void theSourceOfATopUpThatIsLostWholeIsKeptToo(boolean byTenant, boolean afterAnother) throws Exception {
+        certifyAndRelease();
+        site.delete("source");
+        passes();
+        if (afterAnother) {
+            writeLate(0, 4);
+            site.verify();
+            assertThat(site.fetch(0).refusal()).isNull();
+        }
+        writeLate(3, 4);
+        certifyAndRelease();
+        site.delete(archive(3) + "-4");
+        accept(byTenant);
+
+        keepsTheSource();
+
+        site.write(archive(3) + "-4", Row.range(3, 4, 4));
+        accept(byTenant);
+        site.verify();
+        assertThat(site.release(0, null).refusal()).isNull();
+        assertThat(site.deletable(0)).hasSize(afterAnother ? 2 : 1);
+    }
+
     @Test
     void surplusRowsAreAcceptedBesideTheSource() throws Exception {
         site.verifyAndRelease();
@@ -217,6 +243,12 @@ class AcceptedLossTest extends OnErasures {
         passes();
         site.delete(archive(3));
         assertThat(audit().lastAudit().passed()).isFalse();
+    }
+
+    private void certifyAndRelease() {
+        site.verify();
+        assertThat(site.fetch(0).refusal()).isNull();
+        site.verifyAndRelease();
     }
 
     private void releaseAndAcceptALoss() throws IOException {

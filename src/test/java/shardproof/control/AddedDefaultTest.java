@@ -47,6 +47,20 @@ class AddedDefaultTest extends OnErasures {
     }
 
     @Test
+    void soDoesOneOfTheKeptJobWhileItsSourceIsRefused() throws Exception {
+        releaseAll();
+        for (int workspace = 0; workspace < Site.SHARDS; workspace++) {
+            site.write(Site.source(workspace) + "-4", Row.range(workspace, 4, 4));
+        }
+        assertThat(verdicts(site.verifyAs(withDefault("priority", 0)))).doesNotContain(Verdict.VERIFIED);
+        passes();
+        rewrite(1);
+        site.verifyAs(Site.JOB);
+
+        assertRefused(withDefault("priority", 1));
+    }
+
+    @Test
     void aBundleKeepsTheDefault() throws Exception {
         releaseAndPassWith(0);
         site.verifyAs(Site.JOB);

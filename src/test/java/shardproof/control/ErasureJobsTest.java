@@ -18,6 +18,7 @@ import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.ShardStatus;
 import shardproof.certificate.ActRecord;
+import shardproof.cli.output.Text;
 import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.format.TestColumn;
@@ -63,6 +64,19 @@ class ErasureJobsTest extends OnErasures {
         assertThat(new Auditor(site).findings()).isEqualTo(FAILED);
         second.keepFrom(1);
         passes();
+    }
+
+    @Test
+    void aCountOfSeveralJobsNamesThemAll() throws Exception {
+        new Wave(2, "lake/", "micros", "created").release();
+        new Wave(1, "lake/", "micros", "created").release();
+        ActRecord planned = ask(BEFORE_2020, false, true).act();
+        ActRecord act = erase(BEFORE_2020);
+
+        assertThat(List.of(planned, act, recorded(withdraw(act))))
+                .map(Text::act)
+                .allSatisfy(line -> assertThat(line).endsWith(" 2 rows, in the jobs wave-1, wave-2"));
+        assertThat(Text.act(recorded(ask(null, true, false, 0)))).endsWith(" in the job wave-1");
     }
 
     @Test

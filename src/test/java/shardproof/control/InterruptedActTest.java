@@ -7,6 +7,8 @@ import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -343,22 +345,15 @@ class InterruptedActTest extends OnErasures {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theValuesOfAnErasureThatTheLedgerHasForgottenAreDeleted(boolean restored) throws Exception {
-        releaseAll();
-        erase(matching("body", "body 0/1", "still open"));
-        var auditor = new Auditor(site);
-        Path bundle = auditor.bundle();
-        site.close();
-        for (Path file : site.filesBelow("state/ledger")) {
-            site.write("backup/" + file.getFileName(), Files.readAllBytes(file));
-        }
-        erase(matching("body", "body 3/1", "forgotten value"));
-        site.close();
-        site.delete("state/ledger");
-        site.move("backup", "state/ledger");
-        assertThat(holding("forgotten value")).hasSize(1);
+        Path older = forgetAnErasure().getFirst();
 
         if (restored) {
-            auditor.restore(bundle);
+            new Auditor(site).restore(older);
+            site.verify();
+            backdateForgottenValues(Duration.ofDays(6));
+            site.verify();
+            assertThat(holding("forgotten value")).hasSize(1);
+            backdateForgottenValues(Duration.ofDays(7));
             site.verify();
         } else {
             erase(tenants(1));
@@ -366,6 +361,49 @@ class InterruptedActTest extends OnErasures {
 
         assertThat(holding("forgotten value")).isEmpty();
         assertThat(holding("still open")).hasSize(1);
+    }
+
+    @Test
+    void butNotBeforeANewerBundleHasBroughtItBack() throws Exception {
+        for (Path bundle : forgetAnErasure()) {
+            new Auditor(site).restore(bundle);
+            audit();
+        }
+
+        passes(1, 1);
+        assertThat(notesOfForgottenValues()).isEmpty();
+    }
+
+    /** Rolls the ledger back to between two erasures, and returns a bundle from after each. */
+    private List<Path> forgetAnErasure() throws Exception {
+        releaseAll();
+        erase(matching("body", "body 0/1", "still open"));
+        Path older = Files.move(new Auditor(site).bundle(), site.path("older.zip"));
+        site.close();
+        for (Path file : site.filesBelow("state/ledger")) {
+            site.write("backup/" + file.getFileName(), Files.readAllBytes(file));
+        }
+        erase(matching("body", "body 3/1", "forgotten value"));
+        Path newer = new Auditor(site).bundle();
+        site.close();
+        site.delete("state/ledger");
+        site.move("backup", "state/ledger");
+        assertThat(holding("forgotten value")).hasSize(1);
+        return List.of(older, newer);
+    }
+
+    private void backdateForgottenValues(Duration age) throws IOException {
+        assertThat(notesOfForgottenValues()).hasSize(1);
+        Path note = notesOfForgottenValues().getFirst();
+        Files.move(
+                note,
+                note.resolveSibling("forgotten-" + Instant.now().minus(age).getEpochSecond()));
+    }
+
+    private List<Path> notesOfForgottenValues() throws IOException {
+        return site.filesBelow("state/work/scratch").stream()
+                .filter(file -> file.getFileName().toString().startsWith("forgotten-"))
+                .toList();
     }
 
     /** A redaction that had begun when its rows' deletion was announced, and whose value has been put back. */

@@ -144,6 +144,7 @@ class RandomOperatorMovesTest {
             an export with an accepted late row readmits erased rows | START 6 83, ERASE 3 16, TOP_UP 10 8, MEND 2 48, ERASE 3 50
             a repeated check of an old certificate leaves accepted rows unowed | TOP_UP 6 63, ERASE 0 101, GATE 0 113, MEND 4 13
             erased rows return to a certified shard beside a second erasure | START 0 114, DEFAULT 6 35, ERASE 0 102, ERASE 0 1
+            an audit before a restore deletes the values of an open erasure | TOP_UP 1 0, LOOK 0 21, PUT_BACK 0 82, MEND 0 8, TOP_UP 4 115, TOP_UP 3 3, ERASE 0 115, MEND 4 30, ROLL_BACK 8 22
             """)
     void whatTheHuntFoundStaysFixed(String name, String moves) {
         assertThat(failure(moves)).as(name).isNull();
@@ -180,7 +181,6 @@ class RandomOperatorMovesTest {
     }
 
     @Test
-    @KnownBug("a default can be edited after its shard has passed with it, if that audit failed another shard")
     void aPartlyFailedAuditFixesADefaultToo() {
         assertThat(failure("TOP_UP 2 66, ERASE 0 70, LOSE 3 92, DEFAULT 2 46, LOOK 2 118"))
                 .isNull();
@@ -192,7 +192,6 @@ class RandomOperatorMovesTest {
     }
 
     @Test
-    @KnownBug("the withdrawal of a begun erasure adds a checked late row back twice if its source was kept")
     void aCheckedLateRowIsAddedBackOnce() {
         assertThat(failure("TOP_UP 2 17, GATE 2 8, ERASE 10 18, LOSE 0 5, TOP_UP 0 79, WITHDRAW 0 49, MEND 0 5"))
                 .isNull();

@@ -272,7 +272,6 @@ class ReturnedRowsTest extends OnErasures {
     }
 
     @Test
-    @KnownBug("after a wipe, the rest of a half-deleted release counts as late rows, which can close their erasure")
     void theRestOfAReleasedSourceClosesNoErasure() throws Exception {
         site.verifyAndRelease();
         erase(tenants(3));
@@ -281,6 +280,28 @@ class ReturnedRowsTest extends OnErasures {
         site.verify();
 
         assertThat(ledger().hasOpenErasures()).isTrue();
+        releaseAll();
+        assertThat(audit().erasures()).hasSize(1);
+
+        assertThat(erase(tenants(3)).rows()).isEqualTo(3);
+        site.delete(archive(3));
+        passes();
+        site.write(archive(3), Row.all(3));
+        assertThat(finding()).isEqualTo("0 released-rows-differ");
+    }
+
+    @Test
+    void anErasureWhoseRowsHadGoneBeforeSuchATopUpClosesOnceItIsRepeated() throws Exception {
+        releaseAll();
+        erase(tenants(3));
+        site.delete(archive(3));
+        site.delete("state/work/scratch");
+        writeLate(0, 4);
+        releaseAll();
+        assertThat(new Auditor(site).findings()).isEqualTo(PASSED);
+
+        assertThat(erase(tenants(3)).rows()).isZero();
+        passes();
     }
 
     @Test
@@ -290,6 +311,18 @@ class ReturnedRowsTest extends OnErasures {
         wipeBesideHalfASource();
 
         assertThat(Site.verdicts(site.verify()).getFirst()).isEqualTo(Verdict.VERIFIED);
+    }
+
+    @Test
+    @KnownBug("a mount behind a file server that hides just the selected rows looks like their deletion")
+    void rowsThatAFileServerHidesCloseNoErasure() throws Exception {
+        releaseAll();
+        erase(tenants(3));
+        site.move(archive(3), "unmounted");
+        audit();
+        site.move("unmounted", archive(3));
+
+        assertThat(audit().erasures()).hasSize(1);
     }
 
     private void wipeBesideHalfASource() throws IOException {

@@ -176,4 +176,39 @@ class WithdrawnErasureTest extends OnErasures {
         site.write(archive(3) + "-twice", Row.range(3, 4, 4));
         assertThat(audit().lastAudit().passed()).isFalse();
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"kept", "deleted", "half deleted", "accepted"})
+    void soWasAnOwedOneWhoseExportWas(String export) throws Exception {
+        releaseAll();
+        writeLate(3, 4);
+        writeLate(3, 5);
+        site.verify();
+        if (export.equals("accepted")) {
+            recorded(ask(null, true, false, 0));
+        } else {
+            assertThat(site.check(0, null).refusal()).isNull();
+        }
+        ActRecord mistake = erase(tenants(3));
+        site.write(archive(3), Row.range(3, 2, 3));
+        for (int id = export.equals("deleted") ? 4 : 5; export.endsWith("deleted") && id <= 5; id++) {
+            site.delete(Site.source(3) + "-" + id);
+        }
+        writeLate(3, 6);
+        releaseAll();
+        recorded(withdraw(mistake));
+        site.write(archive(3), Row.all(3));
+
+        for (int last : List.of(4, 5)) {
+            site.write(archive(3) + "-twice", Row.range(3, 4, last));
+            assertThat(audit().lastAudit().passed()).isFalse();
+        }
+        site.delete(archive(3) + "-twice");
+        if (export.equals("accepted")) {
+            recorded(ask(null, true, false, 0));
+        }
+        passes();
+        site.delete(archive(3) + "-5");
+        assertThat(audit().lastAudit().passed()).isFalse();
+    }
 }

@@ -48,7 +48,7 @@ public final class Text {
     /** Such as {@code retire by ann, for 2 obligations with 6 rows, in the job notes}. */
     public static String act(ActRecord act) {
         int obligations = act.obligations().size();
-        return "%s by %s, for %s obligation%s %s %s rows, in the job %s%s"
+        return "%s by %s, for %s obligation%s %s %s rows, in the %s%s"
                 .formatted(
                         act.act(),
                         act.by(),
@@ -58,7 +58,7 @@ public final class Text {
                         act.exact() == null
                                 ? count(act.rows())
                                 : act.rows() == 0 ? "an unknown number of" : "at least " + count(act.rows()),
-                        act.job(),
+                        act.jobs().size() > 1 ? "jobs " + String.join(", ", act.jobs()) : "job " + act.job(),
                         act.keptUntil() == null ? "" : ", which stay owed until " + act.keptUntil());
     }
 }

@@ -32,6 +32,7 @@ import shardproof.ledger.CustodyCommand;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Run;
 import shardproof.reconcile.Verdict;
+import shardproof.row.Column;
 import shardproof.rules.Decision;
 import shardproof.rules.Judge;
 import shardproof.rules.PlaceRule;
@@ -267,7 +268,7 @@ public final class AuditStage {
     }
 
     private @Nullable Job readAs(JobState kept) {
-        return session.state().temporary()
+        return Column.names(session.job.columns()).stream().anyMatch(session.job::mayLack)
                         && session.job.archivePath().equals(kept.job().archivePath())
                         && elsewhere().isEmpty()
                 ? session.job

@@ -127,7 +127,7 @@ public record Erasing(
         }
         var log = new ErasureLog(turns.session(request.job().name()));
         var total = new Subtraction(request.dryRun());
-        String folder = log.newFolder();
+        String folder = ForgottenSelectors.newFolder(environment);
         ErasureJobs jobs = request.gone() ? null : ErasureJobs.of(ledger, request, environment.randomId());
         Refusal refusal = refusalOf(request, jobs);
         if (refusal != null) {
@@ -326,7 +326,7 @@ public record Erasing(
                 .thenCompose(recorded -> recorded
                         ? evidence.note()
                                 .thenCompose(noted -> new ActShelf(session).tidy())
-                                .thenCompose(tidied -> new ErasureLog(session).sweepForgotten())
+                                .thenCompose(tidied -> new ForgottenSelectors(session).deleteAll())
                                 // A repeat of the request may have come first, and then this entry has changed nothing.
                                 .thenApply(tidied -> Optional.of(Statements.sign(
                                                 Statements.signingKey(ledger),

@@ -31,51 +31,12 @@ import shardproof.ledger.Outcome;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.Obligation;
-import shardproof.store.PathRange;
 import shardproof.store.Store;
 import shardproof.task.StoredSelector;
 import shardproof.workstore.Scratch;
 
 /** Commits the commands about erasures, and keeps their selectors in scratch for as long as the ledger needs them. */
 record ErasureLog(Session session) {
-    /** Begins the id of each selector's folder, so that a listing finds those of which the ledger does not know. */
-    private static final String FOLDER_MARK = "5e1ec7025e1ec702";
-
-    String newFolder() {
-        return FOLDER_MARK + session.environment.randomId().substring(FOLDER_MARK.length());
-    }
-
-    /** Deletes the selectors of erasures that the ledger has forgotten, as in a recovery. Whatever goes wrong is left to the next call. */
-    CompletableFuture<?> sweepForgotten() {
-        Environment environment = session.environment;
-        String scratch = Scratch.folder(environment.workFolder(), FOLDER_MARK).replace(FOLDER_MARK + "/", "");
-        var marked = new PathRange(scratch + FOLDER_MARK, scratch + FOLDER_MARK + "g");
-        return session.offLoop(() -> {
-                    Set<String> folders = new TreeSet<>();
-                    environment.store().listing().visit(scratch, marked, file -> {
-                        folders.add(file.path().substring(scratch.length()).replaceFirst("/.*", ""));
-                        return true;
-                    });
-                    return List.copyOf(folders);
-                })
-                // Only a leader can append, so one that has been deposed deletes none of its successor's.
-                .thenCompose(folders -> Futures.inTurn(
-                        folders,
-                        folder -> isKnown(folder)
-                                ? Futures.done()
-                                : append(new ErasureCommand.StageSelector(folder))
-                                        .thenCompose(staged -> sweep(folder))))
-                .handle((_, _) -> true);
-    }
-
-    /** The staged folders are asked first, since an erasure may open with one at any moment. */
-    private boolean isKnown(String folder) {
-        return session.ledger.unswept().containsKey(folder)
-                || session.ledger.custodies().stream()
-                        .flatMap(custody -> custody.erasures().stream())
-                        .anyMatch(open -> open.selector().folder().equals(folder));
-    }
-
     /** Stores a selector. Any later leader deletes it, unless an erasure has opened with it. */
     CompletableFuture<StoredSelector> stage(String erasure, String folder, Selector selector) {
         return append(new ErasureCommand.StageSelector(folder))

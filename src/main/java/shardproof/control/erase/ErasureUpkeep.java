@@ -62,7 +62,7 @@ public final class ErasureUpkeep {
                                         topUps.isEmpty() ? completedFuture(scanned) : scanned.withAllErasures())
                                 .thenCompose(now -> new ErasureUpkeep(now, look).run()))));
         return job.restored() && !job.temporary()
-                ? upkeep.thenCompose(done -> new ErasureLog(session).sweepForgotten())
+                ? upkeep.thenCompose(done -> new ForgottenSelectors(session).deleteOverdue())
                 : upkeep;
     }
 
@@ -208,12 +208,14 @@ public final class ErasureUpkeep {
         return gone && !awaitsRows && lacksItsRows(open, found, id);
     }
 
-    /** A pick of some files or keys may just have left the selected rows out. */
+    /** A pick of some files or keys may just have left the selected rows out, and a top-up may have them among its later rows. */
     private static boolean showsEveryRow(OpenErasures open, ErasedRows.Found found, String id) {
         return Multimaps.index(found.records(), each -> each.record().shard()).asMap().entrySet().stream()
                 .filter(shard -> open.concerns(id, shard.getKey()))
                 .allMatch(shard -> shard.getValue().stream()
-                        .anyMatch(each -> each.pick().takesAll() && open.isLeftBy(each.record(), id)));
+                        .anyMatch(each -> each.pick().takesAll()
+                                && open.isLeftBy(each.record(), id)
+                                && !open.hasGainedRowsSince(each.record(), id)));
     }
 
     /** Whether no record from before the erasure was found, and none is missing. */

@@ -286,19 +286,22 @@ public final class ErasedRows {
                         ? catchUp(record, pick, selected)
                         : completedFuture(Optional.empty());
             }
-            Optional<Heir> link = base.unerased();
-            link.ifPresent(
-                    heir -> made.putIfAbsent(List.of(heir.id()), new Made(heir, heir, SelectedSums.NONE.tenants())));
-            Remainder resting = base.resting()
-                    .plus(later)
-                    .plus(Remainder.untouchedBy(
-                            selected.changeOf(record.shard()).by()));
-            return completedFuture(Optional.of(remainderOf(
-                    record,
-                    selected,
-                    resting,
-                    link.map(heir -> Set.of(heir.id())).orElse(Set.of()))));
+            return (keys == null
+                            ? completedFuture(base.resting())
+                            : new RepeatedRows(files, sums, base, pick).leftOut(keys, later))
+                    .thenApply(own -> Optional.of(remainderOf(base.with(own), later, selected)));
         });
+    }
+
+    private Provable remainderOf(ErasedBase base, Remainder later, SelectedSums selected) {
+        Provable record = base.record();
+        Optional<Heir> link = base.unerased();
+        link.ifPresent(heir -> made.putIfAbsent(List.of(heir.id()), new Made(heir, heir, SelectedSums.NONE.tenants())));
+        Remainder resting = base.resting()
+                .plus(later)
+                .plus(Remainder.untouchedBy(selected.changeOf(record.shard()).by()));
+        return remainderOf(
+                record, selected, resting, link.map(heir -> Set.of(heir.id())).orElse(Set.of()));
     }
 
     /** The record itself, if no erasure concerns it. Otherwise the remainder also stands in for the records {@code alsoOf}. */

@@ -26,6 +26,7 @@ import shardproof.rules.Release;
 import shardproof.rules.custody.AuditRule;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.MoveRule;
+import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Proofs;
 import shardproof.rules.custody.Provable;
 import shardproof.task.Result;
@@ -159,6 +160,7 @@ final class ProofStage {
                         || later.rows().equals(released.facts().released())
                         || !requireNonNull(whole)
                                 .isReadAs(job.terms(), job.context().hashKey())
+                        || !ProofRule.followsLastRelease(job.custody(), whole)
                 ? completedFuture(released)
                 : stage.withSource(released, later.source());
     }

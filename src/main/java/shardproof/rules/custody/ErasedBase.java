@@ -2,7 +2,7 @@ package shardproof.rules.custody;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
@@ -23,8 +23,10 @@ import shardproof.rules.TopUp;
  *
  * @param compared the verdict's rows, without any that the erasure has hidden
  * @param forebears the ids of the records from which the open erasures have made the base
+ * @param origins the base, and the records from which its rows stem, as far back as a release
  */
-public record ErasedBase(Provable record, Digest compared, Remainder resting, Set<String> forebears) {
+public record ErasedBase(
+        Provable record, Digest compared, Remainder resting, Set<String> forebears, List<Provable> origins) {
     /** Null for any other record, and for one that has its remainder already. */
     public static @Nullable ErasedBase of(Custody custody, Provable record) {
         TopUp topUp = TopUpRule.partsOf(record);
@@ -64,14 +66,33 @@ public record ErasedBase(Provable record, Digest compared, Remainder resting, Se
                                 .flatMap(id -> Stream.ofNullable(custody.provable(id)))
                                 .toList()
                         : List.of());
+        List<Heir> chosen =
+                bases.stream().filter(base -> resting.equals(base.remainder())).toList();
         return new ErasedBase(
                 record,
                 topUp == null ? rows : topUp.base().plus(topUp.later()),
                 resting,
-                Streams.stream(upwards.breadthFirst(Iterables.filter(bases, base -> resting.equals(base.remainder()))))
+                Streams.stream(upwards.breadthFirst(chosen))
                         .filter(isForebear)
                         .map(Provable::id)
-                        .collect(Collectors.toSet()));
+                        .collect(Collectors.toSet()),
+                originsOf(custody, chosen));
+    }
+
+    /** The same, if a withdrawal is to add other rows back. */
+    public ErasedBase with(Remainder other) {
+        return new ErasedBase(record, compared, other, forebears, origins);
+    }
+
+    private static List<Provable> originsOf(Custody custody, List<Heir> bases) {
+        Predicate<Provable> isReleased = each -> custody.open(each.shard()).stream()
+                .anyMatch(owed -> owed.kind() == Obligation.Kind.RELEASE && owed.hasRowsOf(each));
+        Traverser<Provable> upwards = Traverser.forGraph(each -> (each.remainder() == null
+                        ? ProofRule.withParents(custody, each)
+                        : OutdatingRule.parentsOf(custody, each))
+                .filter(isReleased.negate())
+                .toList());
+        return ImmutableList.copyOf(upwards.breadthFirst(bases));
     }
 
     /** The heir that the verdict would be without the erasures. Through it, the forebears stay proved after a withdrawal. */

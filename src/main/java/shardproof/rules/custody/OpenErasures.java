@@ -82,6 +82,20 @@ public record OpenErasures(List<Erasure> all, Custody custody) {
                         || Streams.stream(verdicts.breadthFirst(unerased)).noneMatch(record::hasRowsOf));
     }
 
+    /** Whether a verdict has added rows to what the erasure leaves, and it has taken none from those. They may be its very rows. */
+    public boolean hasGainedRowsSince(Provable record, String erasure) {
+        List<Heir> remainders = remaindersOf(erasure, record.shard());
+        List<Heir> verdicts = remainders.stream()
+                .flatMap(left -> custody.heirsOf(left).stream()
+                        .filter(heir -> heir.basis() != null
+                                && heir.digest().count() > left.digest().count()))
+                .filter(verdict -> custody.heirsOf(verdict).stream()
+                        .filter(remainders::contains)
+                        .allMatch(verdict::hasRowsOf))
+                .toList();
+        return custody.lineage(verdicts).stream().anyMatch(record::hasRowsOf);
+    }
+
     private boolean restsOn(Provable record, String erasure) {
         return custody.lineage(remaindersOf(erasure, record.shard())).stream().anyMatch(record::hasRowsOf);
     }

@@ -2,6 +2,7 @@ package shardproof.rules.custody;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import java.util.List;
 import java.util.Objects;
@@ -76,6 +77,20 @@ public final class ProofRule {
                                 .files()
                                 .equals(earlier.basis().source().files()))
                 .toList();
+    }
+
+    /** Whether a verdict came with or after its shard's last open release. An act can leave the archive equal to an earlier one. */
+    public static boolean followsLastRelease(Custody custody, Provable verdict) {
+        List<Obligation> open = custody.open(verdict.shard());
+        Obligation last = Streams.findLast(open.stream().filter(owed -> owed.kind() == Obligation.Kind.RELEASE))
+                .orElse(null);
+        return last == null
+                || custody
+                        .lineage(open.stream()
+                                .filter(owed -> owed.hasRowsOf(last) || open.indexOf(owed) > open.indexOf(last))
+                                .toList())
+                        .stream()
+                        .anyMatch(later -> Objects.equals(later.basis(), verdict.basis()));
     }
 
     /** The verdicts of a lineage whose keys are worth a look, the likeliest first. */

@@ -116,6 +116,12 @@ public record Remainder(
                 .forgetting(Sets.union(unknown(), other.unknown()));
     }
 
+    /** That of the rows which are not the other's. */
+    public Remainder minus(Remainder other) {
+        return plus(
+                ofParts(other.erasures, Maps.transformValues(other.parts(), Digest.EMPTY::minus), other.uniqueKeys));
+    }
+
     /** How many of the {@link #parts} have been found whole, and without other rows. */
     public long partsIn(Map<Set<String>, Pending> pending) {
         Map<Set<String>, Digest> parts = parts();
