@@ -1,5 +1,6 @@
 package shardproof.log.raft;
 
+import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableSortedSet;
@@ -22,7 +23,7 @@ public record Recovery(String reason, Set<String> lost) {
 
     public List<String> lostNodes() {
         return lost.stream()
-                .filter(name -> !name.matches(EPOCH + "[1-9][0-9]{0,8}"))
+                .filter(name -> !name.matches(EPOCH + "(0|[1-9][0-9]{0,8})"))
                 .toList();
     }
 
@@ -30,12 +31,12 @@ public record Recovery(String reason, Set<String> lost) {
         return lost.contains(EPOCH + number);
     }
 
-    /** 0 if it gives up none. */
-    public long latestEpochGivenUp() {
+    /** Null if it gives up none. */
+    public @Nullable Long latestEpochGivenUp() {
         return lost.stream()
                 .filter(name -> !lostNodes().contains(name))
-                .mapToLong(name -> Long.parseLong(name.substring(EPOCH.length())))
-                .max()
-                .orElse(0);
+                .map(name -> Long.valueOf(name.substring(EPOCH.length())))
+                .max(Long::compare)
+                .orElse(null);
     }
 }

@@ -1,5 +1,6 @@
 package shardproof.log.raft.admission;
 
+import java.util.Objects;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.Comparator;
@@ -254,8 +255,12 @@ public final class Admission {
                     silent.isEmpty());
         }
         long latest = with(own, others)
-                .mapToLong(node -> node.epoch().number())
-                .reduce(Math.max(marks.latestEpoch(), recovery.latestEpochGivenUp()), Math::max);
+                .flatMap(node -> Stream.of(
+                        node.epoch().number(),
+                        recovery.latestEpochGivenUp(),
+                        node.recovery() == null ? null : node.recovery().givenUpEpoch()))
+                .filter(Objects::nonNull)
+                .reduce(marks.latestEpoch(), Math::max);
         return new BeginEpoch(new Epoch(latest + 1, UUID.randomUUID(), cause, own.last()));
     }
 

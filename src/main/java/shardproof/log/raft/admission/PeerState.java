@@ -17,6 +17,7 @@ import shardproof.log.raft.Position;
  * @param doubtedTerm see {@link shardproof.log.raft.HostedMachine#doubtedTerm}
  * @param revoked the names that its ledger has revoked, and with which it has no connection left
  * @param receivedBytes all that this run has got on Ratis's own connections
+ * @param recovery null unless the node was started with one that is still to be done
  */
 public record PeerState(
         String name,
@@ -33,7 +34,8 @@ public record PeerState(
         StoreAccess storeAccess,
         long doubtedTerm,
         Set<String> revoked,
-        long receivedBytes) {
+        long receivedBytes,
+        @Nullable PendingRecovery recovery) {
     public boolean hasReachedItsTerm() {
         return floor != null && term >= floor.term();
     }

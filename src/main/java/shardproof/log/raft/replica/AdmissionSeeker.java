@@ -1,5 +1,7 @@
 package shardproof.log.raft.replica;
 
+import shardproof.log.raft.admission.PendingRecoveries;
+import shardproof.log.raft.admission.PendingRecovery;
 import com.google.common.collect.Comparators;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +22,7 @@ import shardproof.log.raft.admission.PeerState;
 import shardproof.log.raft.admission.Peers;
 import shardproof.log.raft.admission.StoreAccess;
 
-/** Gathers what {@link Admission} needs from the peers and the work store. Only the supervisor's thread uses it. */
+/** Gathers what {@link Admission} needs from the peers and the work store. Only the supervisor's thread uses it, apart from {@link #pending}. */
 final class AdmissionSeeker {
     /** A first round of states, and a reading of the marks that began after it. It may outlast many steps. */
     private record Poll(UUID run, List<PeerState> first, Future<Marks> marks) {}
@@ -31,7 +33,12 @@ final class AdmissionSeeker {
     private final Peers peers;
     private final HighWaterMarkStore marks;
     private final HostedMachine machine;
+    private final PendingRecoveries recoveries = new PendingRecoveries();
     private @Nullable Recovery recover;
+
+    /** The same, which stays while another node is to carry it out. */
+    private volatile @Nullable Recovery asked;
+
     private @Nullable Poll poll;
     private String yielded = "";
 
@@ -47,6 +54,7 @@ final class AdmissionSeeker {
         this.peers = peers;
         this.marks = marks;
         recover = config.recover();
+        asked = recover;
     }
 
     /**
@@ -69,7 +77,7 @@ final class AdmissionSeeker {
             return new Admission.Wait(yielded + barred.get().reason(), false);
         }
         Optional<Floor> afterBarrier = Admission.byBarrier(current.state(), first);
-        if (afterBarrier.isPresent() && !givesUpLaterEpoch(current)) {
+        if (afterBarrier.isPresent() && givenUp(current.epoch()).isEmpty()) {
             completeMark(current.epoch(), afterBarrier.get(), first);
             return new Admission.Admit(afterBarrier.get());
         }
@@ -96,13 +104,33 @@ final class AdmissionSeeker {
                             config.name());
         }
         poll = null;
-        recover = null;
+        recovered();
         knownLoss = null;
         yielded = "";
     }
 
     void recovered() {
         recover = null;
+        asked = null;
+    }
+
+    /** An option that was left on after its recovery asks for none. */
+    @Nullable
+    PendingRecovery pending(Epoch epoch) {
+        Recovery recovery = asked;
+        if (recovery == null) {
+            return null;
+        }
+        var pending = new PendingRecovery(recovery.latestEpochGivenUp());
+        return pending.givesUp(epoch.number()) || !recovery.reason().equals(epoch.cause()) ? pending : null;
+    }
+
+    void hear(PeerState own, List<PeerState> states) {
+        recoveries.hear(own, states);
+    }
+
+    Optional<Admission.Wait> givenUp(Epoch epoch) {
+        return recoveries.givingUp(epoch);
     }
 
     /** Drops {@code --recover}: the operator will now restart that node, and the rest may be a majority without it. */
@@ -145,11 +173,6 @@ final class AdmissionSeeker {
         return Admission.superseded(own, found, recover).or(() -> Admission.barred(own, others, found));
     }
 
-    /** A new work store shows no later epoch, but the operator's word does, and clients that have seen it refuse this one. */
-    private boolean givesUpLaterEpoch(Replica current) {
-        return recover != null && recover.latestEpochGivenUp() > current.epoch().number();
-    }
-
     /** Whichever node leads first must record it. */
     private void inheritDoubt(List<PeerState> states) {
         states.forEach(peer -> machine.doubt(peer.doubtedTerm()));
@@ -185,14 +208,20 @@ final class AdmissionSeeker {
         if (barred.isPresent()) {
             return barred.get();
         }
-        Admission.Outcome outcome = givesUpLaterEpoch(current)
-                ? new Admission.Wait(LOOKING, false)
-                : Admission.byPeers(config.names(), own, first, second, found);
+        hear(own, second);
+        Admission.Outcome outcome = givenUp(own.epoch())
+                .map(Admission.Outcome.class::cast)
+                .orElseGet(() -> Admission.byPeers(config.names(), own, first, second, found));
         inheritDoubt(second);
         if (outcome instanceof Admission.Admit(Floor floor)
                 && own.floor() == null
                 && Admission.isUnwitnessed(floor, second, found)) {
-            machine.doubt(floor.term());
+            Optional<Admission.Wait> recovery = PendingRecoveries.doubting(own, second);
+            if (recovery.isPresent()) {
+                outcome = recovery.get();
+            } else {
+                machine.doubt(floor.term());
+            }
         }
         if (outcome instanceof Admission.Wait wait && wait.needsRecovery()) {
             knownLoss = wait;

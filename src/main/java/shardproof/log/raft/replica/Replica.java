@@ -1,5 +1,7 @@
 package shardproof.log.raft.replica;
 
+import shardproof.log.raft.admission.PendingRecovery;
+import java.util.function.Function;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
@@ -40,6 +42,7 @@ final class Replica implements AutoCloseable {
     private final HighWaterMarkStore marks;
     private final HostedMachine machine;
     private final Revocations revoked;
+    private final Function<Epoch, @Nullable PendingRecovery> recovery;
 
     /** A connection to these nodes may outlast their revocation, until the disk is loaded anew. */
     private final Set<String> trustedAtLoad;
@@ -58,6 +61,7 @@ final class Replica implements AutoCloseable {
             HostedMachine machine,
             Peers peers,
             HighWaterMarkStore marks,
+            Function<Epoch, @Nullable PendingRecovery> recovery,
             long minSnapshotGapBytes)
             throws IOException {
         this.name = config.name();
@@ -65,6 +69,7 @@ final class Replica implements AutoCloseable {
         this.folder = folder;
         this.epoch = folder.member().epoch();
         this.marks = marks;
+        this.recovery = recovery;
         this.machine = machine;
         this.revoked = config.revoked();
         trustedAtLoad =
@@ -217,6 +222,7 @@ final class Replica implements AutoCloseable {
                 marks.access(),
                 machine.doubtedTerm(),
                 Set.copyOf(Sets.difference(revoked.recorded(), trustedAtLoad)),
-                ratis.inbound().total());
+                ratis.inbound().total(),
+                recovery.apply(epoch));
     }
 }

@@ -156,7 +156,7 @@ final class ReplicaSupervisor {
         }
         addressesAtLoad = peers.addresses();
         var loading =
-                new Replica(config.withPeers(addressesAtLoad), folder, machine, peers, marks, minSnapshotGapBytes);
+                new Replica(config.withPeers(addressesAtLoad), folder, machine, peers, marks, seeker::pending, minSnapshotGapBytes);
         try {
             watchdog.allow(STUCK_LOAD);
             loading.ratis().start();
@@ -238,6 +238,7 @@ final class ReplicaSupervisor {
         marks.meet(states);
         current.see(states);
         PeerState own = current.state();
+        seeker.hear(own, states);
         if (seeker.isEveryPeerIn(own.epoch(), states)) {
             marks.lease().seeEveryNode(polledNanos);
         }
@@ -253,7 +254,7 @@ final class ReplicaSupervisor {
             folder.adopt(newer.get(), own.hasEntries());
             return Duration.ZERO;
         }
-        Optional<Admission.Wait> superseded = Admission.superseded(own, marks.recent(), null);
+        Optional<Admission.Wait> superseded = Admission.superseded(own, marks.recent(), null).or(() -> seeker.givenUp(own.epoch()));
         if (current.floor().isPresent() && superseded.isPresent()) {
             current.shut();
             say(superseded.get());

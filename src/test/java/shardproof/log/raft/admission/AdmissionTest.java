@@ -98,7 +98,7 @@ class AdmissionTest {
                 StoreAccess.UNKNOWN,
                 0,
                 Set.of(),
-                0);
+                0, null);
         assertThat(Admission.superseding(2, report("a", 2, new Position(2, 9)), List.of(stray)))
                 .isEmpty();
     }
@@ -130,6 +130,6 @@ class AdmissionTest {
                 StoreAccess.UNKNOWN,
                 0,
                 Set.of(),
-                0);
+                0, null);
     }
 }

@@ -72,6 +72,6 @@ class RecoveryRuleTest {
                 StoreAccess.UNKNOWN,
                 0,
                 Set.of(),
-                0);
+                0, null);
     }
 }

@@ -77,7 +77,7 @@ class LeadershipCheckTest {
                 StoreAccess.UNKNOWN,
                 0,
                 Set.of(),
-                0);
+                0, null);
         return LeadershipCheck.wouldFollow(report, EPOCH, 5);
     }
 }
