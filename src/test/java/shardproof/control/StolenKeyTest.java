@@ -68,6 +68,20 @@ class StolenKeyTest extends OnSite {
         onJob("audit").expect(0);
     }
 
+    @Test
+    void theRefusalNamesALossThatTheSameWaiverWouldCover() throws IOException {
+        onJob("verify", "--shards=0-2", "--release").expect(0);
+        site.delete(Site.archive(3));
+        onJob("erase", "--gone", "--shards=0", "--reason=lost").expect(0);
+        restore(bundle("own.zip"), "--key-stolen");
+        site.write("source/shard=0/late", List.of(Row.of(0, 9)));
+        site.write("archive/workspace=0/late", List.of(Row.of(0, 9)));
+
+        Result refused = onJob("verify", "--shard=0", "--release").expect(3);
+
+        assertThat(refused.err()).contains(STOLEN, "erase has given up");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void noOlderOrLaterBundleForgetsTheTheft(boolean released) throws IOException {

@@ -1,5 +1,9 @@
 package shardproof.control.release;
 
+import shardproof.rules.custody.WaiverScope;
+import java.util.stream.Stream;
+import java.util.Map;
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -37,6 +41,8 @@ final class Candidates {
 
     private final SortedMap<Integer, Decision.Basis> bases = new TreeMap<>();
     private final ListMultimap<Integer, Refusal> objections = ArrayListMultimap.create();
+    private final Map<Integer, Refusal> firstWaivable = new HashMap<>();
+    private final Map<Integer, WaiverScope> scopes = new HashMap<>();
 
     Candidates(Session session, Request.Check request, String caller) {
         this.session = session;
@@ -48,8 +54,12 @@ final class Candidates {
                 .filter(shard -> isShard(shard) && before.shard(shard).verdict() == Verdict.VERIFIED)
                 .forEach(shard -> bases.put(shard, standing(shard)));
         if (request.waive() == null) {
-            shards().forEach(shard ->
-                    object(shard, StolenKeyRule.ofGate(before.context().keyStolen(), before.shard(shard))));
+            for (int shard : shards()) {
+                Refusal stolen = StolenKeyRule.ofGate(before.context().keyStolen(), before.shard(shard));
+                if (stolen != null) {
+                    objectUntilWaived(shard, stolen).addStolenKey();
+                }
+            }
         }
     }
 
@@ -107,6 +117,12 @@ final class Candidates {
         }
     }
 
+    /** The same for an objection that a waiver would answer. The caller adds to the scope what that gives up. */
+    WaiverScope objectUntilWaived(int shard, Refusal refusal) {
+        firstWaivable.putIfAbsent(shard, refusal);
+        return scopes.computeIfAbsent(shard, _ -> new WaiverScope());
+    }
+
     void objectToAll(@Nullable Refusal refusal) {
         shards().forEach(shard -> object(shard, refusal));
     }
@@ -122,7 +138,12 @@ final class Candidates {
         });
     }
 
+    /** Those that a waiver answers come last, since any other may stand for a step that has not looked at every risk. */
     List<Refusal> objections(int shard) {
-        return List.copyOf(objections.get(shard));
+        return Stream.concat(
+                        objections.get(shard).stream(),
+                        Stream.ofNullable(firstWaivable.get(shard))
+                                .map(first -> requireNonNull(scopes.get(shard)).complete(first)))
+                .toList();
     }
 }

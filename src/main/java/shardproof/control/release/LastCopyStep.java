@@ -1,5 +1,6 @@
 package shardproof.control.release;
 
+import com.google.common.collect.Collections2;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -240,7 +241,11 @@ final class LastCopyStep {
             String doubt = owing.doubtOf(named)
                     .map(act -> ". Audit that job first: " + act.finding())
                     .orElse("");
-            candidates.object(question.shard(), plain.withReason(plain.reason() + doubt));
+            candidates
+                    .objectUntilWaived(question.shard(), plain.withReason(plain.reason() + doubt))
+                    .addColumns(
+                            Collections2.filter(unproved, question.concerns()::test),
+                            question.rule().lostColumns(alike.first()));
         }
     }
 }

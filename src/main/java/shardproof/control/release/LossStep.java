@@ -57,7 +57,7 @@ public final class LossStep {
             }
             if (candidates.request.waive() == null) {
                 Refusal refusal = refusal(custody, loss);
-                candidates.object(shard, unread ? refusal.withReason(refusal.reason() + NAME_THE_TABLE) : refusal);
+                candidates.objectUntilWaived(shard, unread ? refusal.withReason(refusal.reason() + NAME_THE_TABLE) : refusal).addAcceptedLoss();
             } else {
                 waived.putAll(shard, loss.releases());
             }
