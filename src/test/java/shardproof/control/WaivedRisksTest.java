@@ -40,8 +40,8 @@ class WaivedRisksTest extends OnRestores {
                 Code.RELEASED_ROWS_AT_RISK,
                 "body of the job another (shards 0-2)",
                 "body of the job notes (shards 0-2)");
-        Reply.Checked waived = site.call(
-                new Request.Check(site.job(), List.of(new Request.Claim(0, null, null)), false).withWaiver("both may go"));
+        Reply.Checked waived = site.call(new Request.Check(site.job(), List.of(new Request.Claim(0, null, null)), false)
+                .withWaiver("both may go"));
         assertThat(waived.outcomes().getFirst().refusal()).isNull();
     }
 }

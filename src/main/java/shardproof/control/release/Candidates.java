@@ -1,20 +1,19 @@
 package shardproof.control.release;
 
-import shardproof.rules.custody.WaiverScope;
-import java.util.stream.Stream;
-import java.util.Map;
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Request;
 import shardproof.common.Code;
@@ -28,6 +27,7 @@ import shardproof.manifest.Page;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
 import shardproof.rules.StolenKeyRule;
+import shardproof.rules.custody.WaiverScope;
 import shardproof.task.Result;
 
 /** The claimed shards that were VERIFIED when a check began, and what its steps have found against each. */

@@ -57,7 +57,10 @@ public final class LossStep {
             }
             if (candidates.request.waive() == null) {
                 Refusal refusal = refusal(custody, loss);
-                candidates.objectUntilWaived(shard, unread ? refusal.withReason(refusal.reason() + NAME_THE_TABLE) : refusal).addAcceptedLoss();
+                candidates
+                        .objectUntilWaived(
+                                shard, unread ? refusal.withReason(refusal.reason() + NAME_THE_TABLE) : refusal)
+                        .addAcceptedLoss();
             } else {
                 waived.putAll(shard, loss.releases());
             }

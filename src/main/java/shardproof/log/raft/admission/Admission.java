@@ -1,10 +1,10 @@
 package shardproof.log.raft.admission;
 
-import java.util.Objects;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;

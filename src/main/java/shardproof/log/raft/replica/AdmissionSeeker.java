@@ -1,7 +1,5 @@
 package shardproof.log.raft.replica;
 
-import shardproof.log.raft.admission.PendingRecoveries;
-import shardproof.log.raft.admission.PendingRecovery;
 import com.google.common.collect.Comparators;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +18,8 @@ import shardproof.log.raft.admission.HighWaterMarkStore;
 import shardproof.log.raft.admission.Marks;
 import shardproof.log.raft.admission.PeerState;
 import shardproof.log.raft.admission.Peers;
+import shardproof.log.raft.admission.PendingRecoveries;
+import shardproof.log.raft.admission.PendingRecovery;
 import shardproof.log.raft.admission.StoreAccess;
 
 /** Gathers what {@link Admission} needs from the peers and the work store. Only the supervisor's thread uses it, apart from {@link #pending}. */

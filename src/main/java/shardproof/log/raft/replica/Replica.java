@@ -1,7 +1,5 @@
 package shardproof.log.raft.replica;
 
-import shardproof.log.raft.admission.PendingRecovery;
-import java.util.function.Function;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
@@ -12,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.jspecify.annotations.Nullable;
 import shardproof.log.NotLeaderException;
@@ -25,6 +24,7 @@ import shardproof.log.raft.admission.HighWaterMarkStore;
 import shardproof.log.raft.admission.PeerState;
 import shardproof.log.raft.admission.PeerStateRequest;
 import shardproof.log.raft.admission.Peers;
+import shardproof.log.raft.admission.PendingRecovery;
 import shardproof.log.raft.admission.RestartState;
 import shardproof.log.raft.admission.VoteFence;
 import shardproof.log.raft.ratis.RatisServer;

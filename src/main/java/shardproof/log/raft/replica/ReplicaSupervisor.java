@@ -155,8 +155,8 @@ final class ReplicaSupervisor {
             folder.checkWritable();
         }
         addressesAtLoad = peers.addresses();
-        var loading =
-                new Replica(config.withPeers(addressesAtLoad), folder, machine, peers, marks, seeker::pending, minSnapshotGapBytes);
+        var loading = new Replica(
+                config.withPeers(addressesAtLoad), folder, machine, peers, marks, seeker::pending, minSnapshotGapBytes);
         try {
             watchdog.allow(STUCK_LOAD);
             loading.ratis().start();
@@ -254,7 +254,8 @@ final class ReplicaSupervisor {
             folder.adopt(newer.get(), own.hasEntries());
             return Duration.ZERO;
         }
-        Optional<Admission.Wait> superseded = Admission.superseded(own, marks.recent(), null).or(() -> seeker.givenUp(own.epoch()));
+        Optional<Admission.Wait> superseded =
+                Admission.superseded(own, marks.recent(), null).or(() -> seeker.givenUp(own.epoch()));
         if (current.floor().isPresent() && superseded.isPresent()) {
             current.shut();
             say(superseded.get());

@@ -98,7 +98,8 @@ class AdmissionTest {
                 StoreAccess.UNKNOWN,
                 0,
                 Set.of(),
-                0, null);
+                0,
+                null);
         assertThat(Admission.superseding(2, report("a", 2, new Position(2, 9)), List.of(stray)))
                 .isEmpty();
     }
@@ -130,6 +131,7 @@ class AdmissionTest {
                 StoreAccess.UNKNOWN,
                 0,
                 Set.of(),
-                0, null);
+                0,
+                null);
     }
 }

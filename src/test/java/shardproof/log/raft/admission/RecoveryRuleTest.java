@@ -72,6 +72,7 @@ class RecoveryRuleTest {
                 StoreAccess.UNKNOWN,
                 0,
                 Set.of(),
-                0, null);
+                0,
+                null);
     }
 }

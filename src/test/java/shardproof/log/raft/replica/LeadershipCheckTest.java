@@ -77,7 +77,8 @@ class LeadershipCheckTest {
                 StoreAccess.UNKNOWN,
                 0,
                 Set.of(),
-                0, null);
+                0,
+                null);
         return LeadershipCheck.wouldFollow(report, EPOCH, 5);
     }
 }

@@ -75,7 +75,8 @@ class RecoveryFromBackupsTest {
 
                 cluster.nodes.getFirst().start("fire");
 
-                assertThat(cluster.write("later").awaitLoaded().epoch().number()).isEqualTo(1);
+                assertThat(cluster.write("later").awaitLoaded().epoch().number())
+                        .isEqualTo(1);
             }
         }
     }
