@@ -9,7 +9,7 @@ These came from reading the journal and the history of 0.7.0, or were seen once.
 | A moved or rewritten archive, or a column only in file names | Fixed by the same change |
 | The marks miss a rollback of the last tenth of a second. | [Fixed](bugs/release-without-mark-is-forgotten.md) for every reply that permits a deletion. A verdict or void of that moment can still be lost if most disks go back, and the gate lists again anyway. |
 | A bundle from before a `withdraw` misses it. | [No fix is possible](what-nothing-can-tell.md): it has the bytes that it had while it was the latest. `CertifiedRowsTest` has the expected failure. |
-| A ledger is rolled back with its witness. | [Open](bugs/rollback-with-witness-forgets-release.md), and argued below |
+| A ledger is rolled back with its witness. | [No fix is possible](bugs/rollback-with-witness-forgets-release.md), as a trial on a real cluster shows. The latest bundle is the cure. |
 | A witness cannot be reached. | [Fixed](bugs/release-without-its-witness.md) |
 | An old majority runs through a recovery. | Fixed for deletions. For reads, [a strict lease was tried and undone](epoch-lease.md). `OpenSilencesTest` has the expected failure. |
 | A disk from before a revocation | [Fixed](bugs/old-disk-and-wiped-store-accept-revoked-node.md) unless the work store is as old, for which that entry has the sound twin. `BlankNodeTest` has the expected failure. |

@@ -27,6 +27,7 @@ public final class ListingRefusals {
     private static final BinaryOperator<Refusal> FIRST =
             BinaryOperator.minBy(Comparator.comparing((Refusal refusal) -> refusal.code() != Code.TABLE_FORMAT)
                     .thenComparing(refusal -> !namesOwnBatch(refusal))
+                    .thenComparing(refusal -> !mayBeOfOwnExport(refusal))
                     .thenComparing(Refusal::reason));
 
     private final Map<Integer, Refusal> refusals = new TreeMap<>();
@@ -35,6 +36,12 @@ public final class ListingRefusals {
     /** Whether a refusal is of a batch that holds the shard's files, and not of a marker that a later export may have left. */
     public static boolean namesOwnBatch(Refusal refusal) {
         return refusal.path() != null && refusal.equals(unmarked(refusal.path(), false));
+    }
+
+    /** Whether a refusal is of an unfinished export, and not of a batch that holds only other shards' files. */
+    public static boolean mayBeOfOwnExport(Refusal refusal) {
+        return refusal.code() == Code.EXPORT_UNFINISHED
+                && !(refusal.path() != null && refusal.equals(unmarked(refusal.path(), true)));
     }
 
     private static Refusal unmarked(String batch, boolean shared) {

@@ -48,8 +48,8 @@ public record Rereading(
     }
 
     /**
-     * Whether a batch without its {@code _SUCCESS} is held against a release whose files are all there. Once today's
-     * reader has passed them, the batch that has one belongs to a later wave.
+     * Whether the traces of an unfinished export are held against a release. Once today's reader has passed its files,
+     * they belong to a later wave.
      */
     public static boolean heedsListing(ShardState state) {
         Decision last = state.decision();
@@ -57,6 +57,13 @@ public record Rereading(
                 || last.verdict() != Verdict.VERIFIED
                 || last.code() != null
                 || last.reader() < Decision.READER;
+    }
+
+    /** Nothing dates such a trace, and an earlier version may have overlooked it. */
+    public static Refusal mayBeOfRelease(Refusal unfinished) {
+        return unfinished.withReason(
+                "the released export may be the unfinished one, so delete no more until that is ruled out: "
+                        + unfinished.reason());
     }
 
     /**

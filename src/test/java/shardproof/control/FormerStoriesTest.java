@@ -27,9 +27,9 @@ import shardproof.api.Request;
 import shardproof.api.ShardStatus;
 import shardproof.certificate.Certificate;
 import shardproof.certificate.Envelope;
+import shardproof.certificate.GivenUp;
 import shardproof.common.BadInputException;
 import shardproof.common.Code;
-import shardproof.common.KnownBug;
 import shardproof.common.Refusal;
 import shardproof.control.export.JobExport;
 import shardproof.job.Job;
@@ -182,7 +182,6 @@ class FormerStoriesTest {
     }
 
     @Test
-    @KnownBug("a repeated release of 0.7.0 does not name a column that has been made uncompared since")
     void aRepeatedReleaseNamesSuchAColumnAsGivenUp() throws Exception {
         open("indexed");
         var leaving = new SideSettings(null, Map.of(), List.of(INDEX), List.of());
@@ -195,16 +194,29 @@ class FormerStoriesTest {
         checkState(released.refusal() == null, released);
         assertThat(Certificate.parse(Envelope.claimed(released.signed().certificate()))
                         .givenUp())
-                .isNotNull();
+                .isNotNull()
+                .returns(List.of(INDEX), GivenUp::uncompared);
+        assertThat(Envelope.claimed(released.signed().receipt())).contains("gives up its uncompared column " + INDEX);
     }
 
-    @Test
-    @KnownBug("a release of 0.7.0 is not held against a staging folder, which a later export may have left")
-    void anUnfinishedExportThatItHasReleasedPassesNoFurtherGate() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anUnfinishedExportThatItHasReleasedPassesNoFurtherGate(boolean halfDeleted) throws IOException {
         open("source-kept");
-        site.store.objects.put("s3://example/source/.spark-staging-1/", new byte[0]);
+        String staging = "s3://example/source/.spark-staging-1/";
+        site.store.objects.put(staging, new byte[0]);
+        if (halfDeleted) {
+            site.delete("source/1-");
+        }
 
+        assertThat(release(null)).isNotNull().returns(Code.EXPORT_UNFINISHED, Refusal::code);
+        passes();
         assertThat(release(null)).isNotNull();
+
+        site.store.objects.remove(staging);
+        assertThat(release(null)).isNull();
+        site.store.objects.put(staging, new byte[0]);
+        assertThat(release(null)).as("beside a later export").isNull();
     }
 
     @Test

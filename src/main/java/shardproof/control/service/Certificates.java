@@ -3,7 +3,9 @@ package shardproof.control.service;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,11 @@ public final class Certificates {
         algorithms.put("digest", "count and sum modulo 2^128");
         algorithms.put("files", "SHA-256");
         ObjectNode stated = describe(terms, source.export());
+        // An earlier reader may have passed over a column of the released files that the job has named only since.
+        Set<String> uncompared = new TreeSet<>(source.export().settings().uncompared());
+        if (uncompared.addAll(context.job().sources().get(shard).settings().uncompared())) {
+            stated.withObjectProperty("source").set("uncompared", Json.MAPPER.valueToTree(uncompared));
+        }
         // A released source may be gone, and the job's path for it may lead elsewhere by now.
         if (Objects.equals(
                 source.export().path(), context.job().sources().get(shard).path())) {

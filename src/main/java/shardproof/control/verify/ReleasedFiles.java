@@ -47,7 +47,7 @@ record ReleasedFiles(ScanStage sides, int shard, Decision.Source released) {
      *
      * @param whole whether every released page has been made again
      * @param contradiction why the released digest cannot be taken for these files
-     * @param doubt why some of them could not be read, so that they may yet contradict it
+     * @param doubt why they may yet contradict it, or may be an export that never finished
      */
     record Reading(
             boolean whole,
@@ -66,9 +66,11 @@ record ReleasedFiles(ScanStage sides, int shard, Decision.Source released) {
                     .filter(Objects::nonNull)
                     .toList());
             boolean allRead = allThere && scans.all().size() == left.size();
-            Refusal known = Optional.ofNullable(listing.refusals().get(shard))
-                    .filter(listed ->
-                            allThere && ListingRefusals.namesOwnBatch(listed) && Rereading.heedsListing(state))
+            Optional<Refusal> unfinished = Optional.ofNullable(
+                            listing.refusals().get(shard))
+                    .filter(listed -> ListingRefusals.mayBeOfOwnExport(listed) && Rereading.heedsListing(state));
+            Refusal known = unfinished
+                    .filter(listed -> allThere && ListingRefusals.namesOwnBatch(listed))
                     .orElse(first(outcomes, Outcome::fault));
             Refusal unread = listing.sourcesListed() || Long.valueOf(0).equals(state.dataFiles())
                     ? first(outcomes, Outcome::unread)
@@ -90,7 +92,9 @@ record ReleasedFiles(ScanStage sides, int shard, Decision.Source released) {
                     .thenApply(found -> new Reading(
                             scans.pages().equals(released.pages()),
                             found.contradiction(released, session.job.sources().get(shard)),
-                            found.doubt()));
+                            found.doubt() != null
+                                    ? found.doubt()
+                                    : unfinished.map(Rereading::mayBeOfRelease).orElse(null)));
         });
     }
 

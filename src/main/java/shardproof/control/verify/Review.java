@@ -10,6 +10,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import shardproof.certificate.BadEvidenceException;
+import shardproof.certificate.Certificate;
+import shardproof.certificate.GivenUp;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.listing.Findings;
@@ -168,11 +171,23 @@ final class Review {
             return Optional.of("an earlier version listed its keys, and they are listed anew");
         }
         boolean same = now.verdict() == Verdict.VERIFIED
+                && uncompared(standing).containsAll(uncompared(now))
                 && (now.code() == standing.code()
                         ? sourceOf(now).rows().equals(sourceOf(standing).rows())
                         : onlyTheObjectionDiffers(standing, now)
                                 && sourceOf(now).equals(sourceOf(standing)));
         return same ? Optional.empty() : Optional.of(OTHER_RULES + (now.reason() == null ? "" : ": " + now.reason()));
+    }
+
+    /** The source's columns that its certificate gives up. */
+    private static List<String> uncompared(Decision verified) {
+        try {
+            GivenUp stated = Certificate.parse(Objects.requireNonNull(verified.statement()))
+                    .givenUp();
+            return stated == null ? List.of() : stated.uncompared();
+        } catch (BadEvidenceException e) {
+            throw new IllegalStateException("a certificate in the ledger cannot be read", e);
+        }
     }
 
     /** An objection is no part of a VERIFIED, except for other terms, under which the shard shows as REFUSED. */
