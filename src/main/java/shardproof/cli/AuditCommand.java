@@ -4,7 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
+import java.util.NavigableSet;
+import java.util.OptionalInt;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -85,7 +86,7 @@ final class AuditCommand extends Subcommand {
         }
         EvidenceFolder records = folder == null ? null : EvidenceFolder.create(folder);
         try (Connection service = where.open()) {
-            return auditKept(service, file, records);
+            return auditKept(service, file, records).orElse(ExitCode.BAD_INPUT);
         }
     }
 
@@ -95,14 +96,15 @@ final class AuditCommand extends Subcommand {
             throw new BadInputException("--all takes no job file, bundle or shards");
         }
         EvidenceFolder records = folder == null ? null : EvidenceFolder.create(folder);
-        SortedSet<Integer> exitCodes = new TreeSet<>();
+        NavigableSet<Integer> exitCodes = new TreeSet<>();
         try (Connection service = where.open()) {
             for (String name :
                     new TreeSet<>(service.call(new Request.Overview()).jobs())) {
                 try {
                     Reply.Kept kept = service.call(new Request.KeptJob(name));
                     if (kept.owes()) {
-                        exitCodes.add(auditKept(service, new JobFile(kept.job(), null), records));
+                        auditKept(service, new JobFile(kept.job(), null), records)
+                                .ifPresent(exitCodes::add);
                     }
                 } catch (BadInputException | UnavailableException e) {
                     remark("NOT AUDITED: the job " + name + ".");
@@ -116,12 +118,17 @@ final class AuditCommand extends Subcommand {
         return exitCodes.contains(ExitCode.FAILED) ? ExitCode.FAILED : exitCodes.last();
     }
 
-    private int auditKept(Connection service, JobFile file, @Nullable EvidenceFolder records)
+    /** Returns no exit code if the job has turned out to owe nothing, as when the audit's run has verified its blanks. */
+    private OptionalInt auditKept(Connection service, JobFile file, @Nullable EvidenceFolder records)
             throws IOException, InterruptedException {
         AuditRun audit = AuditRun.complete(
                 service, new Request.Audit(file.job(), file.map(), chosen(file), false, Map.of(), first), err());
-        int exitCode = report(file.job(), audit);
         JobStatus.Audit ended = audit.ended().status().lastAudit();
+        if (ended != null && ended.shardCount() == 0) {
+            remark("The job " + file.job().name() + " no longer owes any rows, so there was nothing to audit.");
+            return OptionalInt.empty();
+        }
+        int exitCode = report(file.job(), audit);
         if (first == null && ended != null) {
             first = ended.id();
         }
@@ -132,7 +139,7 @@ final class AuditCommand extends Subcommand {
         } else if (records != null) {
             remark("The audit was cut short, so there is no record to save.");
         }
-        return exitCode;
+        return OptionalInt.of(exitCode);
     }
 
     private int auditBundle(Path path, @Nullable JobFile file) throws IOException, InterruptedException {

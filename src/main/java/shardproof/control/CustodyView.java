@@ -76,9 +76,11 @@ final class CustodyView {
                         .toList())
                 .withAudits(
                         job.auditedAt(),
-                        job.audits().isEmpty()
-                                ? null
-                                : ShardViews.summary(job.audits().getLast()));
+                        job.audits().reversed().stream()
+                                .filter(report -> !report.shards().isEmpty())
+                                .findFirst()
+                                .map(ShardViews::summary)
+                                .orElse(null));
         return custody.erasures().isEmpty()
                 ? shown
                 : shown.withErasures(custody.erasures().stream()

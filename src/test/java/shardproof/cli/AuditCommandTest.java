@@ -102,6 +102,23 @@ class AuditCommandTest {
     }
 
     @Test
+    void aJobThatOwesOnlyTheBlanksOfAnothersRestoreFailsNoAudit() throws IOException {
+        Path other = Files.writeString(
+                site.job().resolveSibling("other.yaml"),
+                Files.readString(site.job()).replace("tallybook-revisions", "other"));
+        site.run("verify", other).expect(0);
+        site.onJob("verify", "--release", "--shards", "0-3").expect(0);
+        site.onJob("bundle", "--out", bundle, "--passphrase-file", passphrase).expect(0);
+        site.run("restore", "--bundle", bundle, "--passphrase-file", passphrase).expect(0);
+        site.onJob("verify").expect(0);
+
+        assertThat(site.run("audit", "--all").expect(0).err()).contains("other no longer owes");
+        assertThat(site.run("status", other, "--json").json().has("lastAudit")).isFalse();
+        loseAFile();
+        site.run("audit", "--all").expect(1);
+    }
+
+    @Test
     void everyAuditLeavesASignedRecord() throws IOException {
         releaseAndDelete();
         Path key = Files.writeString(

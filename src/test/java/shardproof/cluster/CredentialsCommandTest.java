@@ -69,6 +69,17 @@ class CredentialsCommandTest {
     }
 
     @Test
+    void aRenewalHandsOutNeitherTheAuthorityNorWhatIsRevoked() {
+        Result.run("credentials", "revoke", "--dir", folder, "--name", "ana").expect(0);
+
+        assertThat(Result.run("credentials", "renew", "--dir", folder).expect(0).out())
+                .contains(folder.resolve("a") + " ")
+                .doesNotContain(
+                        folder.resolve("authority").toString(),
+                        folder.resolve("ana").toString());
+    }
+
+    @Test
     void theAuthorityAloneRevokesWhatItHasIssued() throws IOException {
         Path safe = Files.createDirectory(root.resolve("safe"));
         Files.move(folder.resolve("authority"), safe.resolve("authority"));

@@ -196,7 +196,7 @@ public final class Authority {
      * Signs the authority's certificate and the control nodes' anew, for the same keys and hosts. Old and new copies trust
      * each other, so they can be handed out one by one.
      *
-     * @return the folders that changed
+     * @return the folders to hand out, which leaves out the authority and what is revoked
      */
     public List<Path> renew() throws IOException {
         return register.update(this::renewAlone);
@@ -222,7 +222,12 @@ public final class Authority {
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }
-        return all.stream().map(Credential::folder).toList();
+        Set<String> revoked = revoked();
+        return all.stream()
+                .map(Credential::folder)
+                .filter(each -> !each.equals(own.folder())
+                        && !revoked.contains(each.getFileName().toString()))
+                .toList();
     }
 
     /** The names in any list here, so that one lost list loses none. */
