@@ -3,6 +3,7 @@ package shardproof.control;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -30,6 +31,7 @@ import shardproof.certificate.Envelope;
 import shardproof.certificate.GivenUp;
 import shardproof.common.BadInputException;
 import shardproof.common.Code;
+import shardproof.common.KnownBug;
 import shardproof.common.Refusal;
 import shardproof.control.export.JobExport;
 import shardproof.job.Job;
@@ -108,6 +110,14 @@ class FormerStoriesTest {
         passes();
         site.delete("archive/5-");
         assertThat(audit().verdict()).isEqualTo(Verdict.MISMATCH);
+    }
+
+    @Test
+    @KnownBug("records of 0.7.0 that could hide a loss are unaccounted even if nothing is lost")
+    void withoutTheLossItsAuditPasses() throws IOException {
+        open("mended-beside-closed-erasure");
+
+        passes();
     }
 
     @Test
@@ -321,6 +331,15 @@ class FormerStoriesTest {
                 .hasMessageContainingAll("/cold/", "/archive/");
 
         assertThat(JobExport.parse(site.export()).job().archivePath()).endsWith("/" + folder + "/");
+    }
+
+    @Test
+    @KnownBug("a bundle of 0.7.0 is refused if it names another archive than a job that 0.7.0 has restored")
+    void theLaterOfTwoSuchBundlesIsRestored() throws Exception {
+        open("rebuilt-before-move");
+        byte[] later = exportOf("moved");
+
+        assertThatCode(() -> site.restore(later)).doesNotThrowAnyException();
     }
 
     @Test

@@ -1,0 +1,28 @@
+package shardproof.input.database;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import shardproof.common.KnownBug;
+import shardproof.evidence.Bundle;
+
+class OpenBundledSlicesTest extends OnNotes {
+    @Test
+    @KnownBug("a bundle shows the keys that bound a table's slices to anyone who lacks its passphrase")
+    void theBoundsOfSlicesAreSealed() throws Exception {
+        describeSource("");
+        certify();
+        release(0);
+        Path passphrase = Files.writeString(root.resolve("passphrase"), "seven tall ledgers");
+        run("bundle", jobFile, "--out", root.resolve("bundle.zip"), "--passphrase-file", passphrase)
+                .expect(0);
+
+        try (Bundle bundle = Bundle.open(root.resolve("bundle.zip"))) {
+            assertThat(bundle.folder().find(receipt().database().slicesSha256()).isPresent())
+                    .as("the slices can be read without the passphrase")
+                    .isFalse();
+        }
+    }
+}
