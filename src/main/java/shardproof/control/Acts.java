@@ -24,6 +24,7 @@ import shardproof.control.runtime.Environment;
 import shardproof.ledger.Command;
 import shardproof.ledger.CustodyCommand;
 import shardproof.ledger.Entry;
+import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
 import shardproof.ledger.Outcome;
 import shardproof.log.Log;
@@ -178,7 +179,15 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
             if (job == null) {
                 throw new BadInputException("shards name obligations only together with their job");
             }
-            Custody custody = Views.require(ledger, job).custody();
+            JobState state = Views.require(ledger, job);
+            Custody custody = state.custody();
+            for (int shard : request.shards()) {
+                // A shard that an edit has taken from the job keeps its obligations.
+                if ((shard < 0 || shard >= state.job().shardCount())
+                        && custody.of(shard).isEmpty()) {
+                    throw new BadInputException("the job " + job + " has no shard " + shard);
+                }
+            }
             return request.shards().stream()
                     .distinct()
                     .flatMap(shard -> custody.of(shard).stream())
