@@ -120,6 +120,14 @@ A model that had changed none of them read each replacement, and accepted it.
 | The random operator's oracle | It now lets an erasure stay open while an overlapping one is, and lets the gate refuse the export of an erased late row. Both follow documented rules and excuse no pass, but the first is wider than it need be. |
 | `SupersededNodesTest` | It [took the first node's log for the newest](bugs/superseded-node-drops-recover-in-silence.md). |
 
+A later reviewer objected to three more.
+
+| Test | Outcome |
+|---|---|
+| `writersInOtherShardsHoldUpNoAct` | Its successors audit first and erase nothing after the acceptance, so they are weaker. It is back beside them with its old steps, and passes. |
+| `GateNewsTest.itEndsAlthough...` | It passed without the fix whenever a run took over 2 s. It now waits for each run, unless the leader says that runs wait, and demands that one really did. A first version that trusted this notice still passed with the wait cut out of `JobDriver`. Today's fails then, and also if the gate asks for no lull. |
+| The fault run's waiver for its wide jobs | The checker let any fault of a store excuse it. Now only an earlier recovery does. The planted bug for this is missed without the new rule. |
+
 `MonthlyWavesTest` failed twice, each time by exactly one file that was fetched again. I blamed load, a repeated request and a straggler's copy in turn, and all three were wrong. The archive's index takes one absent key in 45,000
 for a present one, and the test looks up 3,040 under random hash keys, so it failed one run in 15 by design. It now sets such files apart, only in the damaged shard and the month's own files, and allows four in the year. A drill-down that fetched one needless file a month still fails it.
 

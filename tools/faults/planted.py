@@ -330,6 +330,14 @@ def waiver_gives_up_an_unchanged_table(entries: Record) -> None:
     next(entry for entry in entries if "waivedFor" in entry)["waivers"] = ["planted"]
 
 
+def blank_follows_only_a_fault_of_a_store(entries: Record) -> None:
+    call = _answered(entries, "check")[0]
+    entries[:] = [entry for entry in entries if entry["op"] != "recover" or entry["invoked"] > call["returned"]]
+    call.update(waivedFor="wide-0", waivedBlank=True)
+    fault = next(entry for entry in entries if entry["op"] == "fault")
+    entries.append(fault | {"kind": "planted store", "invoked": call["invoked"], "returned": call["returned"]})
+
+
 def key_is_logged(entries: Record) -> None:
     _append(entries, {"op": "leak", "what": "planted"})
 
@@ -551,6 +559,7 @@ PLANTS: list[tuple[Callable[[Record], None], str]] = [
     (waiver_gives_up_an_unchanged_table, "no refusal without a cause"),
     (table_needs_a_waiver_for_itself, "no refusal without a cause"),
     (unchanged_table_stops_another, "no refusal without a cause"),
+    (blank_follows_only_a_fault_of_a_store, "no refusal without a cause"),
     (key_is_logged, "no secret shown"),
     (majority_is_silent, "a majority answers"),
     (majority_is_silent_after_an_outage, "a majority answers"),

@@ -24,6 +24,7 @@ def is_called_for(entry: Json, refusal: str | None) -> bool:
         entry["waivedFor"] = _tables(found[0])[0]
     elif found := re.search(BLANK_OF_A_WIDE_JOB, refusal or ""):
         entry["waivedFor"] = found[1]
+        entry["waivedBlank"] = True
     return bool(found)
 
 
@@ -42,8 +43,15 @@ def check(entries: list[Json]) -> Iterator[tuple[str, str]]:
         until = math.inf if "error" in call else call["returned"]
         return any(start < until and end > call["invoked"] for start, end in causes[table] + causes[EVERY_TABLE])
 
+    recovered = min((entry["invoked"] for entry in entries if entry["op"] == "recover"), default=math.inf)
     waiving = [entry for entry in entries if "waivedFor" in entry]
     for entry in waiving:
+        # A wide job has no files, so no fault of a store explains its blank.
+        if entry.get("waivedBlank") and entry["returned"] < recovered:
+            yield (
+                "no refusal without a cause",
+                f"line {entry['line']}: {entry['waivedFor']} had a blank before any recovery",
+            )
         own = _table(entry)
         needless = (
             {entry["waivedFor"]} if entry["waivedFor"] == own or not has_cause(entry["waivedFor"], entry) else set()

@@ -59,6 +59,17 @@ class ErasureDuringCompactionTest extends OnErasures {
         passes(3);
     }
 
+    @Test
+    void writersInOtherShardsHoldUpNoAct() throws Exception {
+        site.verify();
+        site.deletable(0);
+        site.delete(archive(3));
+        keepWriting(1);
+
+        assertThat(recorded(ask(null, true, false, 0)).rows()).isEqualTo(3);
+        assertThat(erase(tenants(0)).rows()).isEqualTo(3);
+    }
+
     @ParameterizedTest
     @CsvSource({"1, false", "6, true"})
     void theWritersOfOtherShardsOrTenantsHoldUpNoAct(int written, boolean byTenant) throws Exception {

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +51,7 @@ class GateNewsTest extends OnErasures {
         releaseAll();
         Job notes = site.job();
         verifySlimCopy();
+        var heldBack = new AtomicBoolean();
         site.store.always(Moment.AFTER_LISTING, "/archive/", () -> {
             if (run.isDone() && runs.get() < MOST_RUNS) {
                 site.write(Site.archive(3) + "-" + runs.incrementAndGet(), List.<Row>of());
@@ -61,14 +63,16 @@ class GateNewsTest extends OnErasures {
                                         .run()),
                         Thread::startVirtualThread);
                 started.complete(null);
-                run.copy()
-                        .completeOnTimeout(null, runs.get() == 1 ? 60 : 2, TimeUnit.SECONDS)
-                        .join();
+                Site.await(() -> run.isDone() || holdsRunsBack());
+                // A run that is only said to wait gets the time to end.
+                run.copy().completeOnTimeout(null, 2, TimeUnit.SECONDS).join();
+                heldBack.compareAndSet(false, !run.isDone() && holdsRunsBack());
             }
         });
 
         assertThat(site.release(0, null).code()).isNull();
 
+        assertThat(heldBack).isTrue();
         assertThat(runs).hasValueBetween(2, MOST_RUNS - 1);
         run.join();
     }
@@ -111,6 +115,10 @@ class GateNewsTest extends OnErasures {
 
         assertThat(ledger().state("notes").custody().open(0))
                 .allSatisfy(owed -> assertThat(owed.home().folder()).endsWith(withdrawn ? "/archive/" : "/cold/"));
+    }
+
+    private boolean holdsRunsBack() {
+        return site.call(new Request.Overview()).waits().stream().anyMatch(why -> why.startsWith("New runs wait"));
     }
 
     private void verifySlimCopy() throws IOException {
