@@ -18,7 +18,7 @@ Models drew these from 0.7.0's journal and code, or saw them once.
 | SeaweedFS can run out of memory as a work store. | That is SeaweedFS's own limit, and the manual has its flags. Not run again. |
 | Tokens never expire, a stolen worker's token can cause a false pass, and a revoked control node cannot be replaced. | Unchanged. These are stated limits, and each cure would be a feature. |
 | A new leader begins `offenders --all` and a half-done listing again. | Merely slow. Finished scans are kept. |
-| A majority on starved cores does not answer within 20 s. | Open, and shown only by `tools/faults costs busy-restart`. [The JVMs' start alone](cost-of-faults.md) takes more CPU time than the nodes get in 20 s. Nothing was tried. |
+| A majority on starved cores does not answer within 20 s. | Open: `OpenBusyRestartTest`, and `tools/faults costs busy-restart`. [The JVMs' start alone](cost-of-faults.md) takes more CPU time than the nodes get in 20 s. Nothing was tried. |
 | A one-file repair of 10,000 shards takes 22 s. | Merely slow |
 | The manual dropped two promises of 20 s. | Both are back, in `replication.md` and `api.md`. By the code, Jetty's connections get the keep-alive that misses a dead caller, but no test shows it. |
 | A new cluster cannot lose a node. | [Fixed](bugs/new-cluster-cannot-lose-a-node.md) |
@@ -32,7 +32,7 @@ Models drew these from 0.7.0's journal and code, or saw them once.
 | `offenders` works on after its reader has ended. | [Fixed](bugs/offenders-works-on-without-a-reader.md) |
 | `inspect-evidence --key` without a key exits with 1. | [Fixed](bugs/missing-key-looks-like-forgery.md) |
 | `init` on a full disk leaves an empty job file. | [Fixed](bugs/init-leaves-cut-job-file.md) |
-| `retire --shards` passes over a shard that the job lacks. | Open, without a test. `--shards 0,7` on a job of one shard retired shard 0, named just that, and exited with 0. |
+| `retire --shards` passes over a shard that the job lacks. | [Fixed](bugs/retire-passes-over-absent-shard.md) |
 | If no worker can list, `verify --json` keeps an old VERIFIED. | It does, and exits with 3. Unchanged, since a verdict stands until a listing shows a change, and the gate makes its own listing. |
 | A worker that dies while fetching ahead gets a sound file refused. | Fixed, with `LostWorkerTest.aFileThatStopsWorkersWhileItIsFetchedIsNotTakenForTheOneBefore` |
 | Runs on a full disk, or a hung or throttled bucket, do not end. | [Fixed](bugs/throttled-run-never-ends.md), and [now on time](bugs/outage-limit-ends-late-or-early.md) |
