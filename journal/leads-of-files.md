@@ -19,7 +19,7 @@ Readers and testers (models) listed these doubts about 0.7.0. This is what becam
 | Equality deletes that match no row are refused. | No bug, by pyiceberg 0.11's source: it raises an error at any equality delete that it plans, whatever that matches. |
 | Delta commits and position deletes lie outside the memory budget. | [Fixed](bugs/table-metadata-memory.md) |
 | A table's listing is quadratic. | Merely slow, and not timed again |
-| A lone worker on a stale copy is believed. | [Fixed](bugs/stale-worker-outruns-the-real-store.md), unless the only other worker hangs |
+| A lone worker on a stale copy is believed. | [Fixed](bugs/stale-worker-outruns-the-real-store.md), unless the only other worker is gone |
 | `assume` overrides a gateway's times, or a replaced rule. | [Fixed](evidence-against-assumptions.md) |
 | Suspicious names on MinIO pass. | [Fixed for sources](bugs/minio-folder-names-pass.md) |
 | The cures for what can still lose a row are untried. | [One is built, and the others were tried or argued.](what-nothing-can-tell.md#trials-of-the-cures) |

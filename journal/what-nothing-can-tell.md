@@ -53,7 +53,14 @@ We played each cure by hand against real servers, beside the unchanged program, 
 | Object Lock against a later loss | An archive file on MinIO had a compliance lock until 2099, and was released. Its folder on the drive was then removed. | No version was left. The audit failed, as it does without a lock. |
 | A count against a hidden file | `OtherStoresTest` hides files in three ways on MinIO and SeaweedFS. | The count shows each. Without it, [3,770 requests](bugs/k09-minio-hides-file.md) got the same answers with and without the file. [Names are suspected again](bugs/minio-folder-names-pass.md). |
 
-Three rows rest on their argument alone, since the fact lies outside everything that the command is given: a database that the job does not name, a release after the bundle, and a loss after a list was saved.
+For three rows, the fact lies outside everything that the command is given. We built each case and its sound twin with the real programs, and compared all that any request could reach.
+
+| Risk | Trial | Result |
+|---|---|---|
+| The export differs from the database. | Two PostgreSQL tables were exported through a cast to eight characters, which cut the texts of only one. | The job files and all files of both sides had the same SHA-256, and none named a server. So no request could tell. Both releases said that they license no DELETE in the database. With `source.database`, the sound table was released, and the other was refused as `database-differs`. |
+| An old bundle is audited. | After the bundle, a second batch was exported, archived, released and deleted. Its archive file was then lost. | Both sides had the same bytes as on the bundle's day. By `strace`, the audit reads the bundle and looks at both sides, and opens no connection. The later release is only in the ledger, whose audit failed. Before the loss, the old bundle's audit had failed too, and said to keep the added rows. |
+| The same, with a counter of releases | We kept a counter by hand, first in the archive's folder and then beside it. | In the folder, `verify` refused it as a file that may hide rows. Beside it, the counter outlasted the lost file, and so would have told. But it needs the right to write to the archive's store, and a restore of that whole store takes it along. It was not built. |
+| A list of keys is older than a loss. | A second job listed a key as `altered`, without `_keep`. The first job's archive, which held that row as it was released, was then lost. | A new `offenders --all` set `_keep`, even without a `verify`. So the proposed check before a repair exists. Only the saved file stays as it was, and the repair that reads it makes no request to shardproof. |
 
 ## Cases that lose no row
 

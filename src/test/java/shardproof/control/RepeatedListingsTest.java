@@ -2,6 +2,7 @@ package shardproof.control;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.control.Site.offenders;
 import static shardproof.control.Site.verdicts;
 import static shardproof.reconcile.Verdict.MISMATCH;
@@ -27,9 +28,12 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.UnavailableException;
 import shardproof.common.Code;
+import shardproof.common.KnownBug;
 import shardproof.control.WatchedStore.Moment;
 import shardproof.store.Place;
+import shardproof.store.StoreDownException;
 import shardproof.task.ListingTask;
 import shardproof.task.ProbeTask;
 import shardproof.workstore.MemoryStore;
@@ -64,9 +68,7 @@ class RepeatedListingsTest extends OnNodes {
     @ValueSource(booleans = {false, true})
     void aWorkerOnAStaleCopyDoesNotBothVerifyAndRelease(boolean newLeader) throws IOException {
         site.write(LATE, List.of(Row.of(1, 9)));
-        odd.hides = path -> path.endsWith(LATE);
-        join("odd", odd);
-        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        verifyOnACopy(odd);
         dismissWorkers();
         if (newLeader) {
             restart();
@@ -90,9 +92,7 @@ class RepeatedListingsTest extends OnNodes {
     @Test
     void norDoesOneThatIsFasterThanTheRealStore() throws IOException {
         site.write(LATE, List.of(Row.of(1, 9)));
-        odd.hides = path -> path.endsWith(LATE);
-        join("odd", odd);
-        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        verifyOnACopy(odd);
 
         // The sound worker takes long enough for a straggler's copy, and any such copy ends first.
         var released = new CountDownLatch(1);
@@ -109,6 +109,40 @@ class RepeatedListingsTest extends OnNodes {
         released.countDown();
         assertThat(answer.refusal()).isNotNull();
         assertThat(site.release(0, null).refusal()).isNull();
+    }
+
+    @Test
+    void norOneWhoseOnlyPeerGetsNoAnswerFromTheRealStore() throws IOException {
+        MemoryStore objects = new MemoryStore();
+        moveToBucket(objects, BALANCER);
+        objects.objects.put(
+                "s3://input/" + LATE, Row.file(List.of(Row.of(1, 9))).bytes());
+        WatchedStore stale = through(objects, BALANCER);
+        WatchedStore real = through(objects, BALANCER);
+        verifyOnACopy(stale);
+        real.always(Moment.BEFORE_LISTING, "/source/", () -> {
+            throw new StoreDownException("no route to the store");
+        });
+        join("sound", real);
+
+        assertThatThrownBy(() -> site.release(1, null))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContaining("only the worker odd");
+
+        real.behave();
+        assertThat(site.release(1, null).refusal()).isNotNull();
+        assertThat(site.release(0, null).refusal()).isNull();
+    }
+
+    @Test
+    @KnownBug("a worker on a stale copy is believed once the only other one is gone")
+    void norOneWhoseOnlyPeerIsGone() throws IOException {
+        site.write(LATE, List.of(Row.of(1, 9)));
+        join("sound", sound);
+        dismissWorkers();
+        verifyOnACopy(odd);
+
+        assertThat(site.release(1, null).refusal()).isNotNull();
     }
 
     @Test
@@ -225,6 +259,12 @@ class RepeatedListingsTest extends OnNodes {
         });
 
         assertThat(site.release(1, null).refusal()).isNull();
+    }
+
+    private void verifyOnACopy(WatchedStore copy) {
+        copy.hides = path -> path.endsWith(LATE);
+        join("odd", copy);
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
     }
 
     private Queue<String> listersOf(String folder) {

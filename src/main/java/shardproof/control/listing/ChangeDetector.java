@@ -89,7 +89,7 @@ public final class ChangeDetector {
         this.room = room;
         this.session = session;
         surveys = new TableSurveys(session);
-        dealer = new RangeDealer(session.job.name(), session.scheduler, session.tasks);
+        dealer = new RangeDealer(session.job, session.scheduler, session.tasks);
     }
 
     /** For a caller that asks workers about the stores before it has them listed. */
@@ -125,7 +125,7 @@ public final class ChangeDetector {
                 return listInTurn(list, times - 1);
             }
             return dealer.loneListings() > lone
-                    ? dealer.insistDuring(list)
+                    ? dealer.insistDuring(list, session.places.timesToAsk() > 1)
                     : CompletableFuture.completedFuture(listing);
         });
     }

@@ -16,11 +16,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.schedule.Scheduler;
 import shardproof.control.schedule.WorkerChoice;
 import shardproof.control.tasks.TaskCache;
+import shardproof.job.Job;
 import shardproof.store.PathRange;
+import shardproof.store.Stores;
 import shardproof.task.ListingResult.Listed;
 import shardproof.task.ListingTask.ListFiles;
 import shardproof.task.Result;
@@ -35,6 +40,7 @@ final class RangeDealer {
     private static final int REMEMBERED_LISTINGS = 2;
 
     private final String job;
+    private final String archive;
     private final Scheduler scheduler;
     private final TaskCache tasks;
 
@@ -45,10 +51,15 @@ final class RangeDealer {
     private final Map<String, List<String>> planners = new HashMap<>();
 
     private long loneListings;
-    private int gates;
 
-    RangeDealer(String job, Scheduler scheduler, TaskCache tasks) {
-        this.job = job;
+    private final List<Gate> gates = new ArrayList<>();
+
+    /** The listing that a gate insists on, and whether it fails rather than rest on one worker. */
+    private record Gate(CompletableFuture<?> listing, boolean strict) {}
+
+    RangeDealer(Job job, Scheduler scheduler, TaskCache tasks) {
+        this.job = job.name();
+        archive = job.archivePath();
         this.scheduler = scheduler;
         this.tasks = tasks;
     }
@@ -61,15 +72,42 @@ final class RangeDealer {
         return loneListings;
     }
 
-    /** Meanwhile, a range is barred to a worker that alone has seen it. A stale copy may well be the faster one. */
-    <T> CompletableFuture<T> insistDuring(Supplier<CompletableFuture<T>> listing) {
-        gates++;
-        return Futures.done().thenCompose(_ -> listing.get()).whenComplete((_, _) -> gates--);
+    /**
+     * Meanwhile, a range is barred to a worker that alone has seen it. A stale copy may well be the faster one.
+     *
+     * @param strict whether to fail if that worker gets a bucket's range all the same, since the others do not answer
+     */
+    <T> CompletableFuture<T> insistDuring(Supplier<CompletableFuture<T>> listing, boolean strict) {
+        CompletableFuture<T> outcome = new CompletableFuture<>();
+        Gate gate = new Gate(outcome, strict);
+        gates.add(gate);
+        var _ = Futures.done().thenCompose(_ -> listing.get()).whenComplete((listed, failure) -> {
+            var _ = failure == null ? outcome.complete(listed) : outcome.completeExceptionally(failure);
+        });
+        return outcome.whenComplete((_, _) -> gates.remove(gate));
+    }
+
+    /** The listing itself goes on, since others may wait for it who permit no deletion. */
+    private void failGatesIfUnconfirmed(WorkerChoice choice, String folder) {
+        if (!choice.fellToBarred()
+                || !Stores.isRemote(folder)
+                || !scheduler.hasWorkerBesides(job, Set.of(choice.finisher()))) {
+            return;
+        }
+        String worker = scheduler.workerNames().getOrDefault(choice.finisher(), choice.finisher());
+        var failure = new TaskFailedException(Result.Refused.of(Refusal.at(
+                Code.STORE_UNAVAILABLE,
+                folder,
+                "only the worker " + worker + " can list it, and that one may be reaching an older copy."
+                        + " Mend the other workers' way to the store, or start another worker")));
+        for (Gate gate : gates.stream().filter(Gate::strict).toList()) {
+            gate.listing().completeExceptionally(failure);
+        }
     }
 
     private WorkerChoice choose(Set<String> avoided, Collection<String> before) {
         WorkerChoice choice = WorkerChoice.avoiding(avoided);
-        Set<String> witnesses = gates == 0
+        Set<String> witnesses = gates.isEmpty()
                 ? Set.of()
                 : Sets.intersection(Set.copyOf(before), scheduler.workerNames().keySet());
         return witnesses.size() == 1 ? choice.barring(witnesses) : choice;
@@ -91,6 +129,7 @@ final class RangeDealer {
         }
         WorkerChoice choice = choose(Set.copyOf(before.subList(0, count)), before);
         return tasks.run(task, choice).thenApply(result -> {
+            failGatesIfUnconfirmed(choice, archive);
             noteIfLone(choice.finisher(), before, scheduler.workerNames().keySet());
             planners.put(
                     step,
@@ -137,6 +176,7 @@ final class RangeDealer {
             WorkerChoice choice =
                     choose(avoided, listersOf(task.range(), earlier.getOrDefault(task.folder(), List.of())));
             return tasks.run(task, choice).thenApply(listed -> {
+                failGatesIfUnconfirmed(choice, task.folder());
                 note(task, listed, choice.finisher());
                 return listed;
             });

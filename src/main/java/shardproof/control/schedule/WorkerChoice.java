@@ -43,6 +43,11 @@ public final class WorkerChoice {
         lapsed = true;
     }
 
+    /** Whether a barred worker's result counted, because the others had let the bar lapse. */
+    public boolean fellToBarred() {
+        return lapsed && barred.contains(finisher());
+    }
+
     /** Whose result counted. */
     public String finisher() {
         return Objects.requireNonNull(finisher);
