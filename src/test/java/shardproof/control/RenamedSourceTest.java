@@ -142,6 +142,23 @@ class RenamedSourceTest extends OnRestores {
         assertThat(findings()).startsWith("0 VERIFIED");
     }
 
+    @Test
+    void theSearchOfALiveArchiveGetsOverTheLossOfItsScratch() throws Exception {
+        checkAgainstCopy();
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            site.write("live-" + Site.source(workspace), Row.range(workspace, 100, 101));
+            site.write("live-" + Site.archive(workspace), Row.range(workspace, 100, 101));
+        }
+        site.verifyAs(Site.JOB
+                .replace("notes", "live")
+                .replace("path: ", "path: live-")
+                .replace("archive:", "archive:\n  live: true"));
+        site.close();
+        site.delete("state/work/scratch");
+
+        assertThat(site.check(0, null).refusal()).isNull();
+    }
+
     private void putBackManifests(Path bundle) throws IOException {
         try (FileSystem zip = FileSystems.newFileSystem(bundle);
                 Stream<Path> nodes = Files.list(new EvidenceFolder(zip.getPath("/")).nodes())) {

@@ -168,13 +168,17 @@ public final class ReleaseCheck {
                                 session, shard, candidates.basis(shard).source(), caller)));
     }
 
+    /** A lost page of the archive's scans starts the check again, without the scans that name it. */
     private CompletableFuture<?> inspectFolder(ListingSnapshot listing) {
-        return candidates.shards().isEmpty()
-                ? Futures.done()
-                : candidates.objectIfFailed(
-                        candidates.shards(),
-                        ArchiveFolder.objections(session, listing)
-                                .thenAccept(found -> found.forEach(candidates::objectToAll)));
+        if (candidates.shards().isEmpty()) {
+            return Futures.done();
+        }
+        CompletableFuture<Void> inspected =
+                ArchiveFolder.objections(session, listing).thenAccept(found -> found.forEach(candidates::objectToAll));
+        return inspected.exceptionallyCompose(
+                failure -> TaskFailedException.of(failure) instanceof Result.Lost lost && attempt < MAX_ATTEMPTS
+                        ? session.forgetObjects(Set.copyOf(lost.names())).thenCompose(forgotten -> inspected)
+                        : candidates.objectIfFailed(candidates.shards(), inspected));
     }
 
     private CompletableFuture<?> findDeletable(ListingSnapshot listing) {
