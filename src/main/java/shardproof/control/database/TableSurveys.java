@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -96,12 +97,37 @@ public final class TableSurveys {
         return forRun(tablesOf(shards), session.environment.randomId(), (_, refusal) -> TableRead.require(refusal));
     }
 
+    /** Those whose table the listing shows as empty only for want of a survey: there is none, or it is lost, or it has failed. */
+    public CompletableFuture<List<Integer>> unknown(List<Integer> shards) {
+        List<Integer> tables = tablesOf(shards);
+        if (tables.isEmpty()) {
+            return completedFuture(List.of());
+        }
+        Map<Integer, DatabaseResult.Surveyed> last = last(tables);
+        return session.offLoop(() -> {
+            List<Integer> unknown = new ArrayList<>();
+            for (int shard : tables) {
+                DatabaseResult.Surveyed survey = last.get(shard);
+                if (survey == null
+                        || !(foundNoRow(survey)
+                                || (survey.refusal() == null && content(survey).isPresent()))) {
+                    unknown.add(shard);
+                }
+            }
+            return unknown;
+        });
+    }
+
+    private static boolean foundNoRow(DatabaseResult.Surveyed survey) {
+        return survey.refusal() == null
+                ? Digest.EMPTY.equals(survey.rows())
+                : survey.refusal().code() == Code.SOURCE_ABSENT;
+    }
+
     /** The released keys of each table that has not been seen to be empty or gone. */
     public static Stream<SourceKeys> neededKeys(Session session) {
         return session.ledger.results(session.job.name()).values().stream()
-                .filter(kept -> kept.result() instanceof DatabaseResult.Surveyed survey
-                        && !Digest.EMPTY.equals(survey.rows())
-                        && (survey.refusal() == null || survey.refusal().code() != Code.SOURCE_ABSENT))
+                .filter(kept -> kept.result() instanceof DatabaseResult.Surveyed survey && !foundNoRow(survey))
                 .flatMap(kept -> TableKeys.of(session.state().custody(), kept.owner()).stream());
     }
 

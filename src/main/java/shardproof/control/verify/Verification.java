@@ -88,6 +88,9 @@ public final class Verification {
     /** Shards whose table could not be read. The run goes on without them, and refuses them at its end. */
     private final NavigableMap<Integer, Refusal> unreadTables = new TreeMap<>();
 
+    /** Shards without a verdict, whose table may hold any rows as far as an audit knows. */
+    private final Set<Integer> unknownTables = new TreeSet<>();
+
     private final Set<Integer> settled = new TreeSet<>();
     private List<Refusal> faults = List.of();
     private Meter meter = new Meter();
@@ -168,7 +171,15 @@ public final class Verification {
                 .thenRun(() -> TableRead.require(
                         scope().isEmpty() && !unreadTables.isEmpty()
                                 ? unreadTables.firstEntry().getValue()
-                                : null));
+                                : null))
+                .thenCompose(read -> detector.surveys.unknown(runs.stream()
+                        .filter(run -> run.audit() != null)
+                        .flatMap(run -> run.shards().stream())
+                        .filter(shard -> shard < session.job.shardCount()
+                                && session.state().shard(shard).standing() == null)
+                        .distinct()
+                        .toList()))
+                .thenAccept(unknownTables::addAll);
     }
 
     /** An outage shows no change, so only a fault of the table itself voids a verdict that stands. */
@@ -447,7 +458,7 @@ public final class Verification {
         return shardsOf(_ -> true);
     }
 
-    /** An audit reads no source, so it gives a verdict only to a shard whose source is released. A copy gives none. */
+    /** An audit reads no source, so it gives a verdict only to a shard whose source is known to be released. A copy gives none. */
     private List<Integer> shardsOf(Predicate<Run> which) {
         JobState state = session.state();
         return runs.stream()
@@ -455,7 +466,9 @@ public final class Verification {
                 .flatMap(run -> run.shards().stream()
                         .filter(shard -> shard < session.job.shardCount() && !unreadTables.containsKey(shard))
                         .filter(shard -> run.audit() == null
-                                || (!state.temporary() && state.shard(shard).sourceIsReleased())))
+                                || (!state.temporary()
+                                        && state.shard(shard).sourceIsReleased()
+                                        && !unknownTables.contains(shard))))
                 .distinct()
                 .sorted()
                 .toList();
