@@ -138,6 +138,29 @@ class GuardedDropTest {
         }
     }
 
+    /** MySQL cuts a number's text to 22 characters. */
+    @ParameterizedTest
+    @EnumSource(names = {"MYSQL", "MARIADB"})
+    void theLastDigitOfADoubleKeepsTheTable(Product product) throws Exception {
+        double[] values = {-1.234567890123456e-14, -Double.MAX_VALUE};
+        String put = "REPLACE INTO revisions_2024 VALUES (%d, %s);";
+        String sound = put.formatted(1, values[0]) + put.formatted(2, values[1]);
+        create(
+                DatabaseServer.shared(product),
+                "CREATE TABLE revisions_2024 (id int PRIMARY KEY, score double);" + sound);
+        String guard = guard();
+        for (String change : List.of(
+                put.formatted(1, Math.nextDown(values[0])),
+                put.formatted(1, Math.nextUp(values[0])),
+                put.formatted(2, Math.nextUp(values[1])),
+                put.formatted(2, "NULL"))) {
+            sql(schema, change);
+            assertKeepsTheTable(schema, guard);
+            sql(schema, sound);
+        }
+        assertDrops(guard);
+    }
+
     @Test
     void aChangeThatTheServerDoesNotPrintKeepsTheTable() throws Exception {
         String sound = "REPLACE INTO revisions_2024 VALUES (1, NULL, NULL), (2, 1, '[\"2024-01-01\"]')";

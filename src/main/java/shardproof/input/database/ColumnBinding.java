@@ -63,6 +63,11 @@ final class ColumnBinding {
         return binding;
     }
 
+    /** Whether the server sends this column as a text, to which {@code nulls} applies. */
+    static boolean isText(DatabaseColumn stored) {
+        return TEXTS.contains(stored.type().format());
+    }
+
     /** The fields to fetch after the table's columns. */
     List<Dialect.ComputedField> computed() {
         return computed;
@@ -129,8 +134,7 @@ final class ColumnBinding {
             WireFormat format = stored.type().format();
             // The text of jsonb follows its version.
             String sent = nullText != null && format == WireFormat.JSONB ? "\1" + nullText : nullText;
-            return field(
-                    position, dialect.requireWhole(stored, TEXTS.contains(format) ? withNull(sent, direct) : direct));
+            return field(position, dialect.requireWhole(stored, isText(stored) ? withNull(sent, direct) : direct));
         }
         Dialect.ComputedField converted = dialect.convert(stored, column);
         if (converted == null) {

@@ -175,6 +175,10 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
             if (range.from() == null && range.before() == null) {
                 terms.add(reference(column) + " IS NOT NULL");
             }
+            if (selection.nullText() != null) {
+                // Only MySQL sends an ordered type as a text.
+                terms.add("CAST(" + reference(column) + " AS BINARY) <> " + text(column.type(), selection.nullText()));
+            }
         }
         return terms.isEmpty() ? "TRUE" : String.join(" AND ", terms);
     }

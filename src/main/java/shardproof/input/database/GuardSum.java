@@ -26,10 +26,13 @@ public final class GuardSum {
         return sum == null ? server.identifier() : server.identifier() + " " + rows + " " + sum;
     }
 
-    /** A FLOAT's own text has only six digits, and {@link MysqlValues} says what other texts lack. JSON stores a date in fewer bytes than its string. */
+    /**
+     * A FLOAT's own text has only six digits, and outside JSON MySQL cuts a DOUBLE's to 22 characters. {@link MysqlValues} says what
+     * other texts lack. JSON stores a date in fewer bytes than its string.
+     */
     private static String hash(DatabaseColumn column) {
         String whole = switch (column.type().name()) {
-            case "float", "double" -> "# * 1e0";
+            case "float", "double" -> "/*!50700 JSON_ARRAY */(# * 1e0)";
             case "enum", "set" -> "CONCAT(# | 0, SHA2(#, 256))";
             case "json" -> "CONCAT(JSON_STORAGE_SIZE(#) - JSON_STORAGE_FREE(#), SHA2(#, 256))";
             default -> "#";

@@ -12,11 +12,20 @@ import shardproof.row.ColumnType;
  * The rows of a table that a job compares.
  *
  * @param range the job's range, under its column's name in the table
+ * @param nullText the text of that column which the job reads as NULL, and which so lies in no range
  */
-public record RowSelection(DatabaseTable table, Job.@Nullable Range range) {
+public record RowSelection(
+        DatabaseTable table,
+        Job.@Nullable Range range,
+        @Nullable String nullText) {
+    public RowSelection(DatabaseTable table, Job.@Nullable Range range) {
+        this(table, range, null);
+    }
+
     /** Refuses a table whose columns do not fit the job, so that no row need be read to learn that. */
     public static RowSelection of(DatabaseTable table, Job job, int shard) throws InputException {
-        ColumnBinding binding = ColumnBinding.of(table, job.columns(), ReadOptions.of(job, shard));
+        ReadOptions options = ReadOptions.of(job, shard);
+        ColumnBinding binding = ColumnBinding.of(table, job.columns(), options);
         Job.Range range = job.range();
         if (range == null) {
             return new RowSelection(table, null);
@@ -29,7 +38,10 @@ public record RowSelection(DatabaseTable table, Job.@Nullable Range range) {
                             + job.typeOf(range.column()).text() + " in " + table.label()
                             + ", so the server would order it differently. Choose another column for the range.");
         }
-        return new RowSelection(table, new Job.Range(column.name(), range.from(), range.before()));
+        return new RowSelection(
+                table,
+                new Job.Range(column.name(), range.from(), range.before()),
+                ColumnBinding.isText(column) ? options.side().nulls().get(range.column()) : null);
     }
 
     /** The job's type whose order the server's agrees with, if any. */

@@ -231,6 +231,23 @@ class MysqlTest extends DatabaseContract {
     }
 
     @Test
+    void aDateThatIsReadAsNullLiesInNoRange() throws Exception {
+        admin.execute("""
+                CREATE TABLE days (id int PRIMARY KEY, day date);
+                INSERT INTO days VALUES (1, '0000-00-00'), (2, '1970-01-01'), (3, NULL)
+                """);
+        String range = "range: {column: day, before: 2025-01-01}";
+        Job job = jobWithSource("day: date", "nulls: {day: '0000-00-00'}", range);
+
+        TableContent content = compare("days", job, certify(job, "SELECT 2 AS id, DATE '1970-01-01' AS day"));
+        assertThat(content.rows()).isOne();
+        assertThat(database.isWhole(content.selection(), 1)).isFalse();
+
+        Job padded = jobWithSource("day: date", "nulls: {day: '0000-00-00 '}", range);
+        assertRefused(Code.VALUE_INVALID, () -> compare("days", padded, new Digest(2, 0, 0)));
+    }
+
+    @Test
     void textKeepsItsStoredBytesOrIsRefused() throws Exception {
         admin.execute("""
                 CREATE TABLE texts (id int PRIMARY KEY, plain varchar(9) CHARACTER SET ascii, old varchar(9) CHARACTER SET cp1250);
