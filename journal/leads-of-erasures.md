@@ -28,4 +28,4 @@ Each entry that the journal of 0.7.0 admitted, or that was seen once or suspecte
 | An audit's record has no fence | [Fixed](bugs/audit-record-misses-withdrawal.md) for the job's own audit. A detached one goes by the erasures of its start. |
 | A recovery leaves an erasure's values | [Fixed](bugs/forgotten-erasure-keeps-values.md) |
 | An empty mount point that hides only an erasure's rows closes it | Not for a mount that was there at the first `verify`, since the pinned place names it: `ErasureDuringCompactionTest.aMountThatHoldsOnlyTheSelectedRowsIsMissedByItsPlace`, with a stand-in for the mount table. A mount behind a file server is invisible, and looks exactly like the deletion. The erasure then closes and cannot be withdrawn, and audits fail once its rows are back, until they are deleted or accepted. |
-| An erasure waits for an overlapping one whose rows were accepted anew | A cost of [going by digests](bugs/late-row-hides-begun-erasure.md), which `ERASE 2 102, ACCEPT 8 111, MEND 8 52, ERASE 8 76` shows in the random operator. |
+| An erasure waits for an overlapping one whose rows were accepted anew | A cost of [going by digests](bugs/late-row-hides-begun-erasure.md), and open: `RandomOperatorMovesTest.anErasureClosesBesideOneThatHasNoLongerBegun`. Going by counts again would bring that false pass back. Both close once the earlier one is carried out. |

@@ -11,4 +11,4 @@ since another job may owe the rows too. It asks for an acceptance and a new eras
 
 **Cost.** Removing erased rows that came back takes two more commands.
 
-**Test.** `OutdatedRowsTest.erasedRowsThatAreReleasedAgainAsATopUpAreOwed` and `anExportThatWasKeptAdmitsNoErasedRowAgain`.
+**Test.** `OutdatedRowsTest.erasedRowsThatAreExportedAnewAreOwedOnceTheyAreAccepted` and `anExportThatWasKeptAdmitsNoErasedRowAgain`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more read of the shard.
 
-**Test.** `AcceptedTenantsTest.beforeTheFirstAuditTheirFoldersTellTheTenantsApart`, `unlessAnotherTenantMayHaveLostARowToo` and `andItsUnverifiedRowIsNotTakenIn`.
+**Test.** `AcceptedTenantsTest.beforeTheFirstAuditTheirFoldersTellTheTenantsApart`, `unlessAnotherTenantMayHaveLostARowToo` and `andItsUnverifiedRowIsNotTakenIn`. `OpenErasureRefusalsTest.aTenantThatSharedItsFileIsAcceptedBeforeTheFirstAudit` is expected to fail.

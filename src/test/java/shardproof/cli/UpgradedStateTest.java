@@ -7,9 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import shardproof.common.KnownBug;
 
 /**
  * The state of format 9 in {@link KeptStatesTest}, as the launcher has taken it on to ledger format 10 and bundle format 9. It
@@ -31,6 +33,12 @@ class UpgradedStateTest {
 
         Files.delete(root.resolve("archive/workspace=1/late.parquet"));
         assertThat(audit(saved)).containsExactly("VERIFIED", "MISMATCH", "VERIFIED");
+    }
+
+    @Test
+    @KnownBug("the records of a sound erasure by 0.7.0 do not rule out a mistake, so its shard has to be accepted")
+    void itsSoundArchivePassesWithoutAnAcceptance() {
+        assertThat(audit("doubted")).containsOnly("VERIFIED");
     }
 
     private List<String> audit(String saved) {

@@ -183,8 +183,9 @@ class OutdatedRowsTest extends OnErasures {
         passes();
     }
 
-    @Test
-    void erasedRowsThatAreReleasedAgainAsATopUpAreOwed() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void erasedRowsThatAreExportedAnewAreOwedOnceTheyAreAccepted(boolean byTenant) throws Exception {
         releaseAll();
         erase(tenants(3));
         site.delete(archive(3));
@@ -192,8 +193,14 @@ class OutdatedRowsTest extends OnErasures {
 
         site.write(Site.source(3) + "-again", Row.all(3));
         site.write(archive(3) + "-again", Row.all(3));
+        assertThat(site.verify().shards().getFirst().code()).isEqualTo(Code.RELEASED_ROWS_DIFFER);
+        fails();
+        accept(byTenant);
         releaseAll();
 
+        passes();
+        writeLate(3, 4);
+        releaseAll();
         passes();
         site.delete(archive(3) + "-again");
         fails();

@@ -210,6 +210,12 @@ class RandomOperatorMovesTest {
                 .isNull();
     }
 
+    @Test
+    @KnownBug("an erasure waits for an overlapping one whose gone rows were put back and accepted")
+    void anErasureClosesBesideOneThatHasNoLongerBegun() {
+        assertThat(failure("ERASE 2 102, ACCEPT 8 111, MEND 8 52, ERASE 8 76")).isNull();
+    }
+
     /** Prints all that happens in the steps that a failure names. */
     @Test
     @EnabledIfSystemProperty(named = "operator.steps", matches = ".+")

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.certificate.ActRecord;
+import shardproof.common.Code;
 import shardproof.common.KnownBug;
 import shardproof.job.Selection;
 import shardproof.reconcile.Verdict;
@@ -51,6 +52,66 @@ class ReturnedRowsTest extends OnErasures {
         site.write(archive(3) + "-more", Row.range(3, 1, 1));
 
         assertThat(finding()).isEqualTo("0 released-rows-differ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 9})
+    void soAreTheyInATopUp(int id) throws Exception {
+        check();
+        eraseTenantThree();
+        writeLate(0, 4);
+        writeLate(3, id);
+
+        assertThat(site.verify(0).shards().getFirst().code()).isEqualTo(id == 1 ? Code.RELEASED_ROWS_DIFFER : null);
+        if (id == 1) {
+            assertThat(finding()).isEqualTo("0 released-rows-differ");
+            recorded(ask(null, true, false, 0));
+        }
+        releaseAll();
+        passes();
+    }
+
+    @Test
+    void aTopUpOfJustTheErasedRowsIsRefusedAfterOtherTopUpsAndAWipe() throws Exception {
+        releaseAll();
+        eraseTenantThree();
+        writeLate(3, 9);
+        releaseAll();
+        site.delete("state/work/scratch");
+        for (int id = 1; id <= 3; id++) {
+            writeLate(3, id);
+        }
+
+        assertThat(site.verify().shards().getFirst().code()).isEqualTo(Code.RELEASED_ROWS_DIFFER);
+    }
+
+    @Test
+    @KnownBug(
+            "a released shard keeps no keys, so a top-up passes with erased rows unless it has all of them and no other")
+    void soIsOneWithOnlySomeOfThem() throws Exception {
+        releaseAll();
+        eraseTenantThree();
+        writeLate(3, 1);
+
+        assertThat(Site.verdicts(site.verify()).getFirst()).isNotEqualTo(Verdict.VERIFIED);
+    }
+
+    @Test
+    void noReportAboutABackupAdvisesAnAct() throws Exception {
+        releaseAll();
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            site.write(archive(workspace).replace("archive/", "backup/"), Row.all(workspace));
+        }
+        eraseTenantThree();
+        site.write("job.yaml", Site.JOB.replace("archive/", "backup/"));
+
+        assertThat(finding()).isEqualTo("0 released-rows-differ");
+        assertThat(Site.reason(audit(), 0)).contains("archive/").doesNotContain("--gone");
+        assertThat(ask(null, true, false, 0).refusal()).contains("archive/", "has moved");
+
+        site.write("job.yaml", Site.JOB);
+        site.write(archive(3), Row.all(3));
+        assertThat(Site.reason(audit(), 0)).contains("--gone");
     }
 
     @Test

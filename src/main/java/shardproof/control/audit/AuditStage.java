@@ -41,6 +41,7 @@ import shardproof.rules.custody.AuditReport;
 import shardproof.rules.custody.AuditReport.Finding;
 import shardproof.rules.custody.AuditRule;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Proofs;
@@ -226,13 +227,17 @@ public final class AuditStage {
                     Objects.requireNonNullElseGet(
                             unread, () -> new Refusal(Code.TRY_AGAIN, Objects.toString(note, "nothing was read"))));
         }
-        return AuditRule.decide(
+        Finding found = AuditRule.decide(
                 last.rows(shard),
                 new AuditRule.Facts(
                         unaccounted != null ? unaccounted : last.doubt(shard),
                         last.expiring(shard),
                         Lifetime.audited(session.job, custody, shard).until(),
                         objection(shard, last)));
+        Home home = custody.open(shard).getLast().home();
+        boolean copy = session.state().temporary()
+                && !(home.hasFolderOf(session.state().home(null)) && elsewhere().isEmpty());
+        return copy ? AuditRule.ofCopy(found, last.rows(shard), home.path()) : found;
     }
 
     /** Whether the examined remainders no longer stand in. A temporary job keeps those that it began with. */

@@ -78,7 +78,11 @@ public record Erasing(
                         .refusal(Map.of("the client", request.places()), PlaceRule.Folder::isArchive)
                 : new Refusal(
                         Code.OTHER_JOB,
-                        "the job file has another archive or other terms than the job that was verified; verify with it first");
+                        kept.job().archivePath().equals(request.job().archivePath())
+                                ? "the job file has other terms than the job that was verified; verify with it first"
+                                : "the job's archive is " + kept.job().archivePath()
+                                        + ", and a copy or a backup needs no act."
+                                        + " Only if the archive has moved for good, verify with this job file first, which makes its path the job's archive");
     }
 
     /** Makes again the remainders of other open erasures that a withdrawal has dropped. It warns of each job for which that fails. */

@@ -122,6 +122,16 @@ public final class ArchiveProofs {
                 });
     }
 
+    /** Whether a shard without a release has gained a row whose key an act has taken away. */
+    public CompletableFuture<Boolean> hasErasedKeys(int shard) {
+        return custody.isReleased(shard) || !needsWhole(shard)
+                ? completedFuture(false)
+                : compare(List.of(shard))
+                        .thenCompose(compared -> new ReturnedRows(sides, archive, erasures)
+                                .amongLateRows(shard, readings::own, new ScannedSums(job, readings, compared)))
+                        .thenApply(OwedRows.Erased.BACK::equals);
+    }
+
     private List<Integer> presentAmong(List<Integer> shards) {
         return shards.stream().filter(shard -> shard < job.job().shardCount()).toList();
     }

@@ -126,6 +126,22 @@ public final class AuditRule {
                 : finding;
     }
 
+    /** Any act would concern the archive at {@code home}, so none is advised for the erased rows of a copy. */
+    public static Finding ofCopy(Finding finding, OwedRows rows, String home) {
+        if (rows.erased() == OwedRows.Erased.GONE
+                || !String.valueOf(finding.reason()).contains(ActAdvice.accept(List.of(rows.shard())))) {
+            return finding;
+        }
+        return finding(
+                rows,
+                finding.verdict(),
+                new Refusal(
+                        Objects.requireNonNull(finding.code()),
+                        "these files " + (rows.erased() == OwedRows.Erased.BACK ? "hold" : "may hold")
+                                + " rows from before an erase, as an earlier backup does, which needs no act. Only if the archive has moved here for good from "
+                                + home + ", verify with this job file and audit again"));
+    }
+
     /** An obligation in the state in which an audit has found it, which at a copy need not be the ledger's. */
     public static Obligation asFound(Obligation obligation, Finding finding) {
         if (!obligation.isOpen() || obligation.isBlank() || finding.owedRows() == null) {

@@ -1,0 +1,53 @@
+package shardproof.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.control.Site.archive;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import shardproof.common.KnownBug;
+
+/** Sound acts and archives that are still refused. */
+class OpenErasureRefusalsTest extends OnErasures {
+    @Test
+    @KnownBug("before the first audit, nothing tells a tenant's loss from that of others in the same file")
+    void aTenantThatSharedItsFileIsAcceptedBeforeTheFirstAudit() throws Exception {
+        site.write("job.yaml", Site.JOB.replace("workspace={workspace}/", ""));
+        compact(Row.all(3));
+        releaseAll();
+        compact(List.of());
+
+        assertThat(ask(tenants(3), true, false).refusal()).isNull();
+    }
+
+    @Test
+    @KnownBug("a late row's certificate is not found again once an erasure has begun before the next top-up")
+    void aCertifiedLateRowOutlastsAnErasureThatBeginsAfterIt() throws Exception {
+        releaseAll();
+        erase(tenants(3));
+        writeLate(0, 4);
+        site.verify();
+        site.certificate(0);
+        site.delete("archive/workspace=0");
+        site.write(archive(0) + "-compacted", Row.range(0, 1, 4));
+        site.write(archive(3), Row.range(3, 2, 3));
+        writeLate(0, 5);
+        releaseAll();
+        site.delete("archive/workspace=0");
+        site.write(archive(0), Row.range(0, 1, 5));
+        site.delete(archive(3));
+
+        assertThat(new Auditor(site).findings()).isEqualTo(PASSED);
+    }
+
+    /** Leaves one file, with these rows of workspace 3 and all of the others. */
+    private void compact(List<Row> ofThree) throws IOException {
+        site.delete("archive");
+        site.write(
+                "archive/all.parquet",
+                Stream.concat(ofThree.stream(), Stream.of(0, 1, 2, 4, 5).flatMap(each -> Row.all(each).stream()))
+                        .toList());
+    }
+}
