@@ -216,7 +216,7 @@ public final class Admission {
                 && own.epoch().cause().equals(cause)
                 && !own.last().equals(own.epoch().base())) {
             return new Wait(
-                    "The recovery with this reason has been done. Start without --recover, or give a new reason.",
+                    "The recovery with this reason has been done. For another, give a new reason. Otherwise start without --recover.",
                     true);
         }
         Comparator<PeerState> newness = Comparator.comparing(PeerState::hasEntries)

@@ -114,15 +114,11 @@ final class AdmissionSeeker {
         asked = null;
     }
 
-    /** An option that was left on after its recovery asks for none. */
+    /** An option with the last recovery's reason may have been left on, or may be meant for disks that have gone back since. */
     @Nullable
-    PendingRecovery pending(Epoch epoch) {
+    PendingRecovery pending() {
         Recovery recovery = asked;
-        if (recovery == null) {
-            return null;
-        }
-        var pending = new PendingRecovery(recovery.latestEpochGivenUp());
-        return pending.givesUp(epoch.number()) || !recovery.reason().equals(epoch.cause()) ? pending : null;
+        return recovery == null ? null : new PendingRecovery(recovery.latestEpochGivenUp());
     }
 
     void hear(PeerState own, List<PeerState> states) {

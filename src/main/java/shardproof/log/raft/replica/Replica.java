@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.jspecify.annotations.Nullable;
 import shardproof.log.NotLeaderException;
@@ -42,7 +42,7 @@ final class Replica implements AutoCloseable {
     private final HighWaterMarkStore marks;
     private final HostedMachine machine;
     private final Revocations revoked;
-    private final Function<Epoch, @Nullable PendingRecovery> recovery;
+    private final Supplier<@Nullable PendingRecovery> recovery;
 
     /** A connection to these nodes may outlast their revocation, until the disk is loaded anew. */
     private final Set<String> trustedAtLoad;
@@ -61,7 +61,7 @@ final class Replica implements AutoCloseable {
             HostedMachine machine,
             Peers peers,
             HighWaterMarkStore marks,
-            Function<Epoch, @Nullable PendingRecovery> recovery,
+            Supplier<@Nullable PendingRecovery> recovery,
             long minSnapshotGapBytes)
             throws IOException {
         this.name = config.name();
@@ -223,6 +223,6 @@ final class Replica implements AutoCloseable {
                 machine.doubtedTerm(),
                 Set.copyOf(Sets.difference(revoked.recorded(), trustedAtLoad)),
                 ratis.inbound().total(),
-                recovery.apply(epoch));
+                recovery.get());
     }
 }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import shardproof.log.Log;
 import shardproof.log.raft.Recovery;
 import shardproof.log.raft.replica.TestCluster.Node;
 
@@ -66,18 +67,31 @@ class RecoveryFromBackupsTest {
 
     @Test
     @Execution(CONCURRENT)
-    void anOptionThatWasLeftOnStopsNoLaterStart() throws IOException {
+    void theReasonOfTheLastRecoveryStopsAStartOnlyIfNoMarkVouchesForTheDisk() throws IOException {
         try (var cluster = new TestCluster(root, 1).start()) {
+            Node node = cluster.nodes.getFirst();
             cluster.write("verdict");
+            cluster.stop();
+            cluster.wipeWork();
             for (int start = 0; start < 2; start++) {
-                cluster.stop();
-                cluster.wipeWork();
-
-                cluster.nodes.getFirst().start("fire");
-
+                node.start("fire");
                 assertThat(cluster.write("later").awaitLoaded().epoch().number())
                         .isEqualTo(1);
+                assertThat(SupersededNodesTest.doubt(cluster, Log.Stake.DELETION))
+                        .isEmpty();
+                cluster.stop();
             }
+            cluster.wipeWork();
+
+            node.start("fire");
+
+            cluster.await(
+                    "an outcome",
+                    () -> node.isOpen() || node.replica.health().detail().contains("a new reason"));
+            assertThat(node.isOpen()).isFalse();
+            node.stop();
+            node.start("another fire");
+            assertThat(cluster.write("last").awaitLoaded().epoch().number()).isEqualTo(2);
         }
     }
 
