@@ -3,9 +3,7 @@ package shardproof.control.proof;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Lists;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,12 +23,10 @@ import shardproof.rules.custody.SurplusRule;
 import shardproof.rules.custody.TableKeys;
 import shardproof.rules.custody.TopUpRule;
 import shardproof.task.CompareResult;
-import shardproof.task.ErasureTask;
 import shardproof.task.ProofSums;
 import shardproof.task.ProofTask;
 import shardproof.task.SelectedSums;
 import shardproof.task.StoredSelector;
-import shardproof.task.TenantSums;
 
 /**
  * Finds a top-up's base by reading, where no digest adds up with the later rows to the archive's. That is so if the owed rows were
@@ -42,6 +38,7 @@ import shardproof.task.TenantSums;
 public final class BaseSearch {
     private final JobState job;
     private final ScannedFiles files;
+    private final TenantSearch tenants;
     private final Readings readings;
     private final OpenErasures erasures;
     private final int shard;
@@ -62,6 +59,7 @@ public final class BaseSearch {
             ScanStage sides, ScanStage.Archive archive, OpenErasures erasures, int shard, CompareResult.Later later) {
         job = sides.listing().state();
         files = ScannedFiles.ofArchive(sides, archive);
+        tenants = new TenantSearch(sides, archive);
         readings = new Readings(job.job());
         this.erasures = erasures;
         this.shard = shard;
@@ -86,7 +84,7 @@ public final class BaseSearch {
                         ? completedFuture(Optional.<TopUp>empty())
                         : firstFit(attempts, stored.count())
                                 .thenCompose(fit -> fit.isEmpty()
-                                        ? byTenants(scanned, stored)
+                                        ? byTenants(stored)
                                         : completedFuture(fit.map(attempt -> TopUp.within(
                                                 archive,
                                                 attempt.rest().erased().isEmpty() ? stored : left,
@@ -95,35 +93,10 @@ public final class BaseSearch {
     }
 
     /** An acceptance of some tenants has taken in only their later rows, which its tally tells from the others. */
-    private CompletableFuture<Optional<TopUp>> byTenants(ProofTask.Reading scanned, Digest rest) {
-        Map<String, Provable> counted = new LinkedHashMap<>();
-        possible(rest).stream()
-                .filter(TopUpRule::mayBeAccepted)
-                .filter(record -> record.isReadAs(job.terms(), scanned.hashKey()))
-                .forEach(record ->
-                        Stream.ofNullable(job.custody().tallyOf(record)).forEach(name -> counted.put(name, record)));
-        if (counted.isEmpty()) {
-            return completedFuture(Optional.empty());
-        }
-        return Futures.each(
-                        List.of(true, false),
-                        others -> files.sumTenants(scanned, new ProofTask.Keys(later.keys(), others), shard))
-                .thenCompose(parts -> {
-                    List<ErasureTask.Addends> both = Lists.transform(
-                            parts,
-                            part -> new ErasureTask.Addends(shard, scanned.hashKey(), null, part.parts(), List.of()));
-                    List<String> names =
-                            TenantSums.of(parts).crowded().isEmpty() ? List.copyOf(counted.keySet()) : List.of();
-                    return files.sides()
-                            .failures()
-                            .watch(files.sides()
-                                    .session()
-                                    .run(new ErasureTask.FitTallies(both.getFirst(), both.getLast(), names)));
-                })
-                .thenApply(fitting -> fitting.names().stream()
-                        .findFirst()
-                        .map(counted::get)
-                        .map(record -> new TopUp(rest, later.rows(), null, record.digest())));
+    private CompletableFuture<Optional<TopUp>> byTenants(Digest rest) {
+        return tenants.fitting(shard, possible(rest), new ProofTask.Keys(later.keys(), true))
+                .thenApply(fitting ->
+                        fitting.stream().findFirst().map(record -> new TopUp(rest, later.rows(), null, record.digest())));
     }
 
     private List<Provable> possible(Digest rest) {

@@ -171,10 +171,6 @@ record ScannedFiles(ScanStage sides, Map<Integer, ScanStage.Scans> byOwner) impl
                 .thenApply(TenantSums::of);
     }
 
-    CompletableFuture<TenantSums> sumTenants(ProofTask.Reading reading, ProofTask.Keys keys, int shard) {
-        return sumTenants(new ProofTask.Pick(reading, null, keys, List.of()), shard, !keys.others());
-    }
-
     /** A lost scan is made again. An earlier manifest or shard map cannot be, so the pick then finds nothing. */
     private <R extends Result> CompletableFuture<R> sum(
             int owner, ScanStage.Scans batch, Task.Kept<R> task, R nothing) {

@@ -71,25 +71,24 @@ public final class TenantSearch {
         var missing = Multimaps.index(accepted(prover.missing()), Provable::shard);
         return Futures.each(Sets.difference(missing.keySet(), known.misplaced()), shard -> {
             List<Provable> records = missing.get(shard);
-            CompletableFuture<List<Provable>> found = fitting(records, null);
+            CompletableFuture<List<Provable>> found = fitting(shard, records, null);
             for (ProofTask.Keys owed : job.custody().open(shard).stream()
                     .flatMap(each -> files.keysFor(each).stream())
                     .distinct()
                     .toList()) {
-                found = found.thenCompose(some -> some.isEmpty() ? fitting(records, owed) : completedFuture(some));
+                found = found.thenCompose(some -> some.isEmpty() ? fitting(shard, records, owed) : completedFuture(some));
             }
             return found.thenAccept(fitting -> prover.byDigest(fitting::contains));
         });
     }
 
     /** Those of one shard's records that have all rows which {@code held} picks, and each tenant's other rows of some files. */
-    CompletableFuture<List<Provable>> fitting(List<Provable> records, ProofTask.@Nullable Keys held) {
+    CompletableFuture<List<Provable>> fitting(int shard, List<Provable> records, ProofTask.@Nullable Keys held) {
         var byTally = Multimaps.index(
                 accepted(records), record -> requireNonNull(job.custody().tallyOf(record)));
         if (byTally.isEmpty()) {
             return completedFuture(List.of());
         }
-        int shard = records.getFirst().shard();
         CompletableFuture<Optional<ErasureTask.Addends>> rest = held == null
                 ? completedFuture(addends(SelectedSums.NONE.tenants(), shard))
                 : sum(new ProofTask.Pick(reading, null, held, List.of()), shard, false);
