@@ -95,8 +95,9 @@ public final class BaseSearch {
     /** An acceptance of some tenants has taken in only their later rows, which its tally tells from the others. */
     private CompletableFuture<Optional<TopUp>> byTenants(Digest rest) {
         return tenants.fitting(shard, possible(rest), new ProofTask.Keys(later.keys(), true))
-                .thenApply(fitting ->
-                        fitting.stream().findFirst().map(record -> new TopUp(rest, later.rows(), null, record.digest())));
+                .thenApply(fitting -> fitting.stream()
+                        .findFirst()
+                        .map(record -> new TopUp(rest, later.rows(), null, record.digest())));
     }
 
     private List<Provable> possible(Digest rest) {

@@ -76,7 +76,8 @@ public final class TenantSearch {
                     .flatMap(each -> files.keysFor(each).stream())
                     .distinct()
                     .toList()) {
-                found = found.thenCompose(some -> some.isEmpty() ? fitting(shard, records, owed) : completedFuture(some));
+                found = found.thenCompose(
+                        some -> some.isEmpty() ? fitting(shard, records, owed) : completedFuture(some));
             }
             return found.thenAccept(fitting -> prover.byDigest(fitting::contains));
         });

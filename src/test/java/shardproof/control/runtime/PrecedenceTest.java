@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import shardproof.common.KnownBug;
 
 class PrecedenceTest {
     private final Alarms alarms = new Alarms();
@@ -69,6 +70,20 @@ class PrecedenceTest {
         ticket.end();
         assertThat(waiting).isCompleted();
         assertThat(precedence.notices()).isEmpty();
+    }
+
+    /** These are the calls of a gate whose tests another table's changes outdate. It ends only if a lull covers a whole repeat. */
+    @Test
+    @KnownBug("a gate can starve if each of its repeats reads for over five minutes")
+    void aLullOutlastsOneOfASlowGatesRepeats() {
+        boolean undisturbed = false;
+        for (int repeat = 0; repeat < 10 && !undisturbed; repeat++) {
+            ticket.overtaken();
+            ticket.askForLull();
+            IntStream.rangeClosed(0, Precedence.LONGEST_TICKS).forEach(_ -> alarms.tick());
+            undisturbed = precedence.isLull();
+        }
+        assertThat(undisturbed).isTrue();
     }
 
     @Test

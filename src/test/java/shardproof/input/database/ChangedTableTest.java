@@ -8,8 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.common.KnownBug;
 import shardproof.oracle.DuckDb;
+import shardproof.reconcile.Verdict;
+import tools.jackson.databind.JsonNode;
 
 /** The table and the archive both move on between a release and its script. */
 class ChangedTableTest extends OnNotes {
@@ -43,36 +47,38 @@ class ChangedTableTest extends OnNotes {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "delete edit",
-                "delete edit editArchived",
-                "delete unarchived",
-                "delete stray",
-                "delete lose late",
-                "delete late stray compact",
-                "delete late double compact",
-                "delete late edit editArchived",
-                "erase late stray",
-                "erase late delete lose",
-                "erase delete bringBack",
-                "late verify delete lose late compact"
-            })
-    void nothingPassesBesideALostAlteredOrSurplusRow(String steps) throws Exception {
+    @CsvSource(textBlock = """
+            delete edit,                          REFUSED
+            delete edit editArchived,             REFUSED
+            delete unarchived,                    REFUSED
+            delete stray,                         REFUSED
+            delete lose late,                     REFUSED
+            delete late stray compact,            REFUSED
+            delete late double compact,           MISMATCH
+            delete late edit editArchived,        REFUSED
+            erase late stray,                     REFUSED
+            erase late delete lose,               MISMATCH
+            erase delete bringBack,               REFUSED
+            late verify delete lose late compact, REFUSED
+            """)
+    void nothingPassesBesideALostAlteredOrSurplusRow(String steps, Verdict verdict) throws Exception {
         play("release " + steps);
 
-        assertThat(run("verify", jobFile).exitCode()).isIn(1, 3);
-        release(1, "--sql=delete");
+        assertVerdict(verdict);
+        assertThat(refusal("--sql=delete")).isEqualTo("certificate-void");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"lose accept late", "lose accept eraseInTable", "late lose accept late compact"})
-    void theLastCopyOfAnAcceptedLossStays(String steps) throws Exception {
+    @CsvSource(textBlock = """
+            lose accept late,              VERIFIED, released-rows-at-risk
+            lose accept eraseInTable,      REFUSED,  not-verified
+            late lose accept late compact, MISMATCH, not-verified
+            """)
+    void theLastCopyOfAnAcceptedLossStays(String steps, Verdict verdict, String code) throws Exception {
         play("release " + steps);
 
-        run("verify", jobFile);
-        run("certificate", jobFile, "--shards=0", "--out", script.getParent());
-        release(1, "--sql=delete");
+        assertVerdict(verdict);
+        assertNoLicense(code);
     }
 
     /** The table still has the erased row, so both sides are equal. */
@@ -80,10 +86,30 @@ class ChangedTableTest extends OnNotes {
     void aLateRowHidesNoErasedRowThatIsBack() throws Exception {
         play("release erase late bringBack");
 
-        run("verify", jobFile);
-        run("certificate", jobFile, "--shards=0", "--out", script.getParent());
-        release(1, "--sql=delete");
-        assertThat(run("audit", jobFile).exitCode()).isIn(1, 3);
+        assertVerdict(Verdict.VERIFIED);
+        assertNoLicense("released-rows-differ");
+        assertThat(run("audit", jobFile, "--json")
+                        .expect(1)
+                        .json()
+                        .at("/shards/0/code")
+                        .asString())
+                .isEqualTo("released-rows-differ");
+    }
+
+    @Test
+    @KnownBug("once a table was seen empty, a later released row that is deleted from it blocks a top-up")
+    void aTableThatWasEmptyIsToppedUpBesideADeletedRow() throws Exception {
+        play("release script verify audit late late release deleteLate late");
+
+        assertVerdict(Verdict.VERIFIED);
+    }
+
+    @Test
+    @KnownBug("after a wipe, a compaction blocks the top-up of a table that is the source")
+    void aCompactedTopUpOutlastsAWipe() throws Exception {
+        play("release late compact wipe");
+
+        assertVerdict(Verdict.VERIFIED);
     }
 
     @Test
@@ -120,8 +146,24 @@ class ChangedTableTest extends OnNotes {
             write(
                     "FROM " + DuckDb.quote(root.resolve("archive/first.parquet")) + " WHERE id <> " + deleted,
                     root.resolve("source/shard=0/first.parquet"));
-            assertThat(run("verify", jobFile).exitCode()).isIn(1, 3);
+            assertVerdict(Verdict.REFUSED);
         }
+    }
+
+    private void assertVerdict(Verdict verdict) {
+        JsonNode shard = run("verify", jobFile, "--json").json().at("/shards/0");
+        assertThat(shard.path("verdict").asString()).as("%s", shard).isEqualTo(verdict.name());
+        if (verdict == Verdict.REFUSED) {
+            assertThat(shard.path("code").asString()).isEqualTo("released-rows-at-risk");
+        }
+    }
+
+    private void assertNoLicense(String code) {
+        assertThat(run("certificate", jobFile, "--shards=0", "--out", script.getParent())
+                        .expect(1)
+                        .err())
+                .contains("[" + code + "]");
+        assertThat(refusal("--sql=delete")).isEqualTo("certificate-void");
     }
 
     private void play(String steps) throws Exception {
@@ -139,6 +181,11 @@ class ChangedTableTest extends OnNotes {
                     lateId += 2;
                 }
                 case "delete" -> admin.execute("DELETE FROM notes WHERE id = 300");
+                case "deleteLate" -> admin.execute("DELETE FROM notes WHERE id = 301");
+                case "script" -> runScript(0);
+                case "audit" -> run("audit", jobFile).expect(0);
+                case "wipe" ->
+                    MoreFiles.deleteDirectoryContents(root.resolve("state/work"), RecursiveDeleteOption.ALLOW_INSECURE);
                 case "edit" -> admin.execute("UPDATE notes SET body = 'edited' WHERE id = 302");
                 case "unarchived" -> admin.execute("INSERT INTO notes VALUES (1, 'only here')");
                 case "eraseInTable" -> admin.execute("DELETE FROM notes WHERE id = 4");
