@@ -48,4 +48,9 @@ Of the 28 scripts on files and tables, 27 held, and so did 27 of their controls.
 - `rot_seen_by_audit_stops_no_release` [takes requests about the bucket for reads of its file](bugs/rot-seen-by-audit-stops-no-release.md). A copy that waits for a real read held twice, and so did its control.
 - The control of `delta_exists_default` adds a column, which is [now refused for delta-rs](bugs/delta-column-without-statistics.md). With `notReadBy: [delta-rs]`, the script and its control hold. `DeltaReadingsTest.aFieldsDeclarationIsHeldToItsRows` keeps both of its cases.
 
+Another developer (a model) ran all of them again on reader 8, with the same outcome, and checked both judgements.
+
+- In a trace of the first script, the request that it took for a read was `GET ?versioning`. Until `check` had passed, the rotten file got one HEAD and no GET, so nothing had seen its bytes. Its 54 "reads" are counted at the end. The copy that waits for a real read held, and so did its control.
+- In the second script's control, delta-rs's `IS NULL` found none of the two rows that are NULL. So the refusal is right, and the table passed once that engine was ruled out.
+
 The fuzzer ran 872,406 inputs in five minutes on two cores, without a failure.
