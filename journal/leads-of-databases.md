@@ -27,3 +27,4 @@ Models listed these from 0.7.0's journal and code, without reproducing them.
 | A one-slice release does not count again. | [Fixed](bugs/whole-table-despite-pruned-rows.md). |
 | Kept bounds let a slice grow to four million rows. | Merely slow: its transaction is longer. It is unchanged, and the manual states it. Cutting a full slice anew for one late row would move all later bounds. |
 | Each audit's start cancels a running gate. | [Fixed](bugs/audits-starve-a-slow-gate.md). |
+| An earlier release's script is run after a refused one. | Its guards stop it for a changed or late row, a new column, a publication, a cascade and an inheriting table (`OldScriptTest`). A script cannot see the archive or the job, so after a loss there, only its renaming to `.stale` protects the rows. |

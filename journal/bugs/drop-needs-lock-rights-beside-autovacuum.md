@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Test.** `AutovacuumTest#itIsEnoughThatTheUserMayLockTheVacuumedTable`, and `AutovacuumTest#noRightBeyondTheDropIsNeeded`, which is expected to fail.
+Their worker sleeps in a function of the table's statistics until it is cancelled. It used to be a slow vacuum, which could have ended before the script on a busy machine.
