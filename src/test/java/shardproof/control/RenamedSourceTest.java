@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Request;
 import shardproof.common.Code;
+import shardproof.common.KnownBug;
 import shardproof.evidence.EvidenceFolder;
 import shardproof.manifest.Page;
 import shardproof.reconcile.Verdict;
@@ -86,12 +88,36 @@ class RenamedSourceTest extends OnRestores {
     }
 
     @Test
-    void verifyMakesItTheHomeOfReleasedRows() throws Exception {
+    @KnownBug(
+            "after a wipe, a source that is renamed to the verified folder of a moved archive passes, unless it is whole")
+    void aSourceInThePlaceOfAMovedArchiveIsRefused() throws Exception {
+        writeCopy("copy");
+        site.write("job.yaml", withArchive("copy"));
+        site.verifyAndRelease();
+        site.move("copy", "moved");
+        checkState(Site.verdicts(site.verifyAs(withArchive("moved"))).getFirst() == Verdict.VERIFIED);
+        site.delete("moved");
+        wipeAndRename("source", false);
+        for (int shard = 0; shard < Site.SHARDS; shard++) {
+            site.write(Site.source(shard).replace("source/", "moved/"), Row.all(shard));
+        }
+
+        assertThat(findings()).startsWith("0 released-file-in-archive");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"moved", "copy", "mistyped"})
+    void verifyMakesItTheHomeOfReleasedRowsWhereverItHasLookedBefore(String looked) throws Exception {
         writeCopy("copy");
         site.write("job.yaml", withArchive("copy"));
         site.verifyAndRelease();
         site.delete("source");
         wipeAndRename("copy", false);
+        site.write("moved/stray.txt", "no table");
+        assertThat(Site.verdicts(site.verifyAs(withArchive(looked)))).containsOnly(Verdict.REFUSED);
+        site.close();
+        site.delete("moved/stray.txt");
+        site.write("job.yaml", withArchive("moved"));
 
         assertThat(Site.verdicts(site.verify())).containsOnly(Verdict.VERIFIED);
 

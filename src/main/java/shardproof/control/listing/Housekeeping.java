@@ -4,6 +4,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import shardproof.control.database.TableSurveys;
@@ -20,10 +22,10 @@ import shardproof.control.scans.ListingSnapshot;
 import shardproof.control.service.EvidenceRemoval;
 import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
-import shardproof.job.Locations;
 import shardproof.ledger.KeptResult;
 import shardproof.ledger.TaskCommand;
 import shardproof.rules.custody.ProofRule;
+import shardproof.store.Stores;
 import shardproof.task.Chunk;
 import shardproof.task.CompareResult;
 import shardproof.task.DatabaseResult;
@@ -49,6 +51,9 @@ public final class Housekeeping {
     /** The owners whose results this run has asked for, or whose files are gone. */
     private final Set<Integer> reworked = new HashSet<>();
 
+    /** Chunks that stay in the ledger without their scans. */
+    private Set<Chunk> vacated = Set.of();
+
     public Housekeeping(Session session) {
         this.session = session;
         this.job = session.job.name();
@@ -64,6 +69,10 @@ public final class Housekeeping {
         if (!shards.isEmpty() || session.job.live()) {
             owners.add(FileRole.ARCHIVE);
         }
+        vacated = ofVacatedHomes(session, listing);
+        vacated.stream()
+                .filter(chunk -> session.scans.scanned(chunk) != null)
+                .forEach(chunk -> reworked.add(chunk.owner()));
         reworked.addAll(owners);
         return plan(
                 session, listing, owners, owner -> listing.sourcesListed() || owner == FileRole.ARCHIVE, reworked::add);
@@ -86,25 +95,39 @@ public final class Housekeeping {
         List<Chunk> known = session.ledger.chunks(job);
         Set<Chunk> isListed = new HashSet<>(listed);
         Set<Chunk> isKnown = new HashSet<>(known);
+        Set<Chunk> vacated = ofVacatedHomes(session, listing);
         List<Chunk> removed = known.stream()
                 .filter(chunk -> wasListed.test(chunk.owner()) && !isListed.contains(chunk))
+                .filter(chunk -> !vacated.contains(chunk))
                 .toList();
         List<Chunk> added = listed.stream()
                 .filter(chunk -> toScan.contains(chunk.owner()) && !isKnown.contains(chunk))
                 .toList();
         removed.forEach(chunk -> lostChunk.accept(chunk.owner()));
-        String archive = Locations.topFolder(session.job.archivePath());
-        List<Chunk> elsewhere = removed.stream()
-                .filter(chunk -> chunk.owner() == FileRole.ARCHIVE
-                        && !chunk.span().first().startsWith(archive))
-                .toList();
-        if (!elsewhere.isEmpty()) {
-            session.formerArchive = elsewhere;
-        }
         List<String> removedIds =
                 removed.stream().map(chunk -> chunk.span().id()).toList();
         return session.commit(removedIds, part -> new TaskCommand.Plan(job, part, List.of()))
                 .thenCompose(done -> session.commit(added, part -> new TaskCommand.Plan(job, List.of(), part)));
+    }
+
+    /**
+     * The known chunks in the local homes of owed rows where the listing has no file. After a wipe of the work store, only
+     * they show that a folder elsewhere is that archive, and no source.
+     */
+    private static Set<Chunk> ofVacatedHomes(Session session, ListingSnapshot listing) {
+        List<String> homes = session.state().custody().open().stream()
+                .map(owed -> owed.home().folder())
+                .distinct()
+                .filter(home -> !Stores.isRemote(home)
+                        && listing.chunks().get(FileRole.ARCHIVE).stream()
+                                .noneMatch(files -> files.chunk().span().mayHoldFilesOf(home)))
+                .toList();
+        return homes.isEmpty()
+                ? Set.of()
+                : session.ledger.chunks(session.job.name()).stream()
+                        .filter(chunk -> chunk.owner() == FileRole.ARCHIVE
+                                && homes.stream().anyMatch(chunk.span().first()::startsWith))
+                        .collect(Collectors.toSet());
     }
 
     public CompletableFuture<Void> clear() {
@@ -119,7 +142,7 @@ public final class Housekeeping {
 
     private CompletableFuture<Void> forgetUnused() {
         Set<String> used = session.tasks.used();
-        Set<Chunk> chunks = Set.copyOf(session.ledger.chunks(job));
+        Set<Chunk> chunks = Sets.difference(Set.copyOf(session.ledger.chunks(job)), vacated);
         Map<String, KeptResult> results = session.ledger.results(job);
         Set<String> merges = Maps.filterValues(
                         results,

@@ -113,7 +113,7 @@ record RenamedSources(Session session, ListingSnapshot listing) {
     /** The ledger's chunks outlast a wipe of the work store. */
     private List<Span> lastListedAt(List<String> homes) {
         String kept = session.state().keptAmong(session.ledger.states()).job().name();
-        return Stream.concat(session.ledger.chunks(kept).stream(), session.formerArchive.stream())
+        return session.ledger.chunks(kept).stream()
                 .filter(chunk -> chunk.owner() == FileRole.ARCHIVE)
                 .map(Chunk::span)
                 .filter(span -> homes.stream().anyMatch(span.first()::startsWith))

@@ -71,9 +71,6 @@ public final class Session {
     /** A leader gives all its sessions the same. */
     public Precedence precedence = new Precedence(alarms);
 
-    /** The chunks of the job's archive before its path was changed, which the ledger has dropped since. */
-    public List<Chunk> formerArchive = List.of();
-
     private final String jobId;
     private final LedgerWriter writer;
     private final KeptResults results;
