@@ -216,6 +216,13 @@ class RandomOperatorMovesTest {
         assertThat(failure("ERASE 2 102, ACCEPT 8 111, MEND 8 52, ERASE 8 76")).isNull();
     }
 
+    @Test
+    @KnownBug("the withdrawal of a begun redaction owes a value again that a second one has found redacted")
+    void aSecondRedactionOutlastsTheWithdrawalOfTheFirst() {
+        assertThat(HUNT.failure(RandomOperatorMove.parse("ERASE 0 84, CARRY_OUT 0 43, ERASE 0 39, WITHDRAW 0 85")))
+                .isNull();
+    }
+
     /** Prints all that happens in the steps that a failure names. */
     @Test
     @EnabledIfSystemProperty(named = "operator.steps", matches = ".+")

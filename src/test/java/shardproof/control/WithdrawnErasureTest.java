@@ -3,6 +3,7 @@ package shardproof.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 
+import com.google.common.base.Splitter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -210,5 +211,54 @@ class WithdrawnErasureTest extends OnErasures {
         passes();
         site.delete(archive(3) + "-5");
         assertThat(audit().lastAudit().passed()).isFalse();
+    }
+
+    /** Each step certifies, deletes the export of a late row, or adds a selected late row, with or without one of another tenant. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "+4 b5 c x4",
+                "+4 +5 c x4",
+                "+4 b5 c x4 +6",
+                "+4 +5 c x4 b6",
+                "b4 c +5 c x5",
+                "+4 c +5 c x4",
+                "+4 c x4 b5",
+                "+4 c"
+            })
+    void orOneThatWasCertifiedDuringIt(String steps) throws Exception {
+        releaseAll();
+        ActRecord mistake = erase(tenants(3));
+        site.write(archive(3), Row.range(3, 2, 3));
+        List<Integer> late = new ArrayList<>();
+        for (String step : Splitter.on(' ').split(steps)) {
+            if (step.equals("c")) {
+                site.verify();
+                site.certificate(0);
+            } else if (step.startsWith("x")) {
+                site.delete(Site.source(3) + "-" + step.substring(1));
+            } else {
+                late.add(Integer.parseInt(step.substring(1)));
+                writeLate(3, late.getLast());
+                if (step.startsWith("b")) {
+                    writeLate(0, late.getLast());
+                }
+            }
+        }
+        releaseAll();
+        recorded(withdraw(mistake));
+        site.write(archive(3), Row.all(3));
+
+        for (int id : late) {
+            site.write(archive(3) + "-" + id, List.of(Row.of(3, id), Row.of(3, id)));
+            assertThat(audit().lastAudit().passed()).as("%d twice", id).isFalse();
+            site.delete(archive(3) + "-" + id);
+            assertThat(audit().lastAudit().passed()).as("without %d", id).isFalse();
+            site.write(archive(3) + "-" + id, Row.range(3, id, id));
+        }
+        if (steps.contains("x")) {
+            recorded(ask(null, true, false, 0));
+        }
+        passes();
     }
 }

@@ -288,7 +288,11 @@ public final class ErasedRows {
             }
             return (keys == null
                             ? completedFuture(base.resting())
-                            : new RepeatedRows(files, sums, base, pick).leftOut(keys, later))
+                            : new RepeatedRows(files, sums, base, pick)
+                                    .leftOut(
+                                            keys,
+                                            later,
+                                            selected.changeOf(record.shard()).by()))
                     .thenApply(own -> Optional.of(remainderOf(base.with(own), later, selected)));
         });
     }

@@ -1,5 +1,6 @@
 package shardproof.rules.custody;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableList;
@@ -23,10 +24,16 @@ import shardproof.rules.TopUp;
  *
  * @param compared the verdict's rows, without any that the erasure has hidden
  * @param forebears the ids of the records from which the open erasures have made the base
- * @param origins the base, and the records from which its rows stem, as far back as a release
+ * @param origins the base, and the records from which its rows stem, as far back as an earlier release
+ * @param beside the obligations of other exports, from which the base is not known to stem
  */
 public record ErasedBase(
-        Provable record, Digest compared, Remainder resting, Set<String> forebears, List<Provable> origins) {
+        Provable record,
+        Digest compared,
+        Remainder resting,
+        Set<String> forebears,
+        List<Provable> origins,
+        List<Obligation> beside) {
     /** Null for any other record, and for one that has its remainder already. */
     public static @Nullable ErasedBase of(Custody custody, Provable record) {
         TopUp topUp = TopUpRule.partsOf(record);
@@ -76,23 +83,39 @@ public record ErasedBase(
                         .filter(isForebear)
                         .map(Provable::id)
                         .collect(Collectors.toSet()),
-                originsOf(custody, chosen));
+                ancestry(custody, chosen, each -> each.hasRowsOf(record) || !isReleased(custody, each)),
+                beside(custody, record, chosen));
     }
 
     /** The same, if a withdrawal is to add other rows back. */
     public ErasedBase with(Remainder other) {
-        return new ErasedBase(record, compared, other, forebears, origins);
+        return new ErasedBase(record, compared, other, forebears, origins, beside);
     }
 
-    private static List<Provable> originsOf(Custody custody, List<Heir> bases) {
-        Predicate<Provable> isReleased = each -> custody.open(each.shard()).stream()
-                .anyMatch(owed -> owed.kind() == Obligation.Kind.RELEASE && owed.hasRowsOf(each));
+    /** One with the verdict's very rows may have compared others of them, since an erasure hides some. */
+    private static List<Obligation> beside(Custody custody, Provable verdict, List<Heir> bases) {
+        List<Provable> held = ancestry(custody, bases, _ -> true);
+        Digest exported = requireNonNull(verdict.basis()).source().exportedRows();
+        return custody.open(verdict.shard()).stream()
+                .filter(owed -> owed.hasRowsOf(verdict)
+                        ? owed.basis() == null
+                                || !owed.basis().source().exportedRows().equals(exported)
+                        : !held.contains(owed))
+                .toList();
+    }
+
+    private static List<Provable> ancestry(Custody custody, List<Heir> bases, Predicate<Provable> followed) {
         Traverser<Provable> upwards = Traverser.forGraph(each -> (each.remainder() == null
                         ? ProofRule.withParents(custody, each)
                         : OutdatingRule.parentsOf(custody, each))
-                .filter(isReleased.negate())
+                .filter(followed)
                 .toList());
         return ImmutableList.copyOf(upwards.breadthFirst(bases));
+    }
+
+    private static boolean isReleased(Custody custody, Provable record) {
+        return custody.open(record.shard()).stream()
+                .anyMatch(owed -> owed.kind() == Obligation.Kind.RELEASE && owed.hasRowsOf(record));
     }
 
     /** The heir that the verdict would be without the erasures. Through it, the forebears stay proved after a withdrawal. */
