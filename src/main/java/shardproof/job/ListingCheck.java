@@ -265,12 +265,7 @@ public final class ListingCheck {
         leaveFolder("");
         noteEmptyBatches(topFolder);
         for (String staging : unfinished) {
-            refuseShards(
-                    layout.sourceFolders().overlapping(parentOf(staging)),
-                    Refusal.at(
-                            Code.EXPORT_UNFINISHED,
-                            staging,
-                            "marks an export that never finished. Let it finish, or export again"));
+            refuseShards(layout.sourceFolders().overlapping(parentOf(staging)), ListingRefusals.staging(staging));
         }
         for (StoredFile report : reports) {
             read(report, store);

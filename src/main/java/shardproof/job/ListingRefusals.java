@@ -44,6 +44,16 @@ public final class ListingRefusals {
                 && !(refusal.path() != null && refusal.equals(unmarked(refusal.path(), true)));
     }
 
+    /** Whether a refusal is of a writer's staging folder, which no deletion can have left. */
+    public static boolean namesStaging(Refusal refusal) {
+        return refusal.path() != null && refusal.equals(staging(refusal.path()));
+    }
+
+    static Refusal staging(String folder) {
+        return Refusal.at(
+                Code.EXPORT_UNFINISHED, folder, "marks an export that never finished. Let it finish, or export again");
+    }
+
     private static Refusal unmarked(String batch, boolean shared) {
         return Refusal.at(
                 Code.EXPORT_UNFINISHED, batch, UNMARKED + (shared ? ", and it may lack files of any shard" : ""));

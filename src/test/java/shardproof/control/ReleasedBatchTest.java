@@ -4,12 +4,34 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.source;
 
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.common.Code;
 import shardproof.ledger.Command;
 
-class ReleasedBatchTest extends OnSite {
+class ReleasedBatchTest extends OnRestores {
+    @Test
+    void aMarkerThatTheDeletionHasTakenStopsNoRestoredRelease() throws IOException {
+        for (int workspace : new int[] {0, 3}) {
+            site.move(source(workspace), "source/shard=0/run-" + workspace + "/part.parquet");
+            site.write("source/shard=0/run-" + workspace + "/more.parquet", List.<Row>of());
+            site.write("source/shard=0/run-" + workspace + "/_SUCCESS", "");
+        }
+        site.verifyAndRelease();
+        site.delete("source/shard=0/run-0/_SUCCESS");
+        site.delete("source/shard=0/run-0/more.parquet");
+        Path bundle = bundle();
+        loseTheState();
+        restore(bundle);
+
+        site.verify();
+
+        assertThat(site.release(0, null).refusal()).isNull();
+    }
+
     @ParameterizedTest
     @CsvSource({"false, true", "true, true", "false, false"})
     void aBatchWithoutItsMarkerCountsOnlyIfItIsTheShardsAndTodaysReaderHasNotPassedIt(boolean passed, boolean own)

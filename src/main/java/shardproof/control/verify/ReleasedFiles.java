@@ -68,10 +68,9 @@ record ReleasedFiles(ScanStage sides, int shard, Decision.Source released) {
             boolean allRead = allThere && scans.all().size() == left.size();
             Optional<Refusal> unfinished = Optional.ofNullable(
                             listing.refusals().get(shard))
-                    .filter(listed -> ListingRefusals.mayBeOfOwnExport(listed) && Rereading.heedsListing(state));
-            Refusal known = unfinished
-                    .filter(listed -> allThere && ListingRefusals.namesOwnBatch(listed))
-                    .orElse(first(outcomes, Outcome::fault));
+                    .filter(listed -> ListingRefusals.mayBeOfOwnExport(listed) && Rereading.heedsListing(state))
+                    .filter(listed -> allThere || ListingRefusals.namesStaging(listed));
+            Refusal known = unfinished.filter(ListingRefusals::namesOwnBatch).orElse(first(outcomes, Outcome::fault));
             Refusal unread = listing.sourcesListed() || Long.valueOf(0).equals(state.dataFiles())
                     ? first(outcomes, Outcome::unread)
                     : new Refusal(Code.FILE_UNREADABLE, "the source could not be listed");
