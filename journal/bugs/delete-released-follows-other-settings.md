@@ -10,6 +10,8 @@
 
 **Options.** Passing `--endpoint-url` from the list would need no comparison. It lost because it would send the shell's keys to another server, and a job can list several addresses of which only one is reachable.
 
+**Wrong turn.** The first fix took any host under `amazonaws.com` for Amazon's S3. Its tester (a model) showed that a MinIO behind a load balancer has such a name. The script now has the service's own pattern.
+
 **What remains.** The script cannot work out a machine's name, so it takes a loopback address for the same on every machine. A certificate that names no place for its source gives a list without this check.
 
 **Test.** `GuardedDeletionTest.aMirrorKeepsItsFiles`, and `theScriptNamesAPlaceAsTheServiceDoes`.

@@ -7,8 +7,10 @@ The README's next line, `delete-released proof/released.files.jsonl`, was not jo
 
 **Cause.** Both commands [removed their earlier lists](stale-list-after-refused-release.md) as their first step, but a call that does not parse never reaches that step. Nor was a shard's list or script touched if the choice of shards was wrong or absent.
 
-**Fix.** `ReleasingCommand` does the removal for `release` and `verify`. A rejected call is parsed again, past its mistakes, to find `--out` and the shards. If the shards are unclear, all lists go and all scripts are renamed. The README's lines are joined.
+**Fix.** `EarlierLists` does the removal for `release` and `verify`. In a rejected call it looks for `--out` among the raw words. If the shards are unclear, all lists go and all scripts are renamed. The README's lines are joined.
 
-**What remains.** A call that mistypes the command's name or `--out` itself names no folder, so only `&&` protects it.
+**Wrong turn.** The first fix parsed the call again, past its mistakes. Its tester (a model) broke that with `--shard $UNSET --out proof`, where the parser takes `--out` for the missing value.
+
+**What remains.** A call that mistypes `--out` itself names no folder, so only `&&` protects it.
 
 **Test.** `SafeAdviceTest.aMistypedReleaseKeepsNoEarlierListOfTheShardsThatItMayMean`.

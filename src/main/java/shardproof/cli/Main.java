@@ -199,7 +199,10 @@ public final class Main {
             err.println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
         }
         try {
-            ReleasingCommand.removeEarlierLists(command, arguments);
+            Object meant = command.getCommand();
+            if (meant instanceof ReleaseCommand || meant instanceof VerifyCommand || meant instanceof Main) {
+                EarlierLists.removeWherever(arguments);
+            }
         } catch (IOException e) {
             return failed(e, err);
         }

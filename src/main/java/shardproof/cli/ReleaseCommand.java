@@ -23,7 +23,7 @@ import shardproof.input.database.ScriptOptions;
             "Prints the covered source files that are still there unchanged, one a line. It can be repeated, and deletes nothing.",
             "If the job names a database, its rows must be the certified ones too."
         })
-final class ReleaseCommand extends GateCommand implements ReleasingCommand {
+final class ReleaseCommand extends GateCommand {
     @Option(
             names = {"-0", "--null"},
             description = "End each name with a NUL byte, as `xargs -0` reads them.")
@@ -52,18 +52,8 @@ final class ReleaseCommand extends GateCommand implements ReleasingCommand {
     private List<String> allowed = new ArrayList<>();
 
     @Override
-    public @Nullable Path folder() {
-        return folder;
-    }
-
-    @Override
-    public ShardOptions scope() {
-        return scope;
-    }
-
-    @Override
     public Integer call() throws IOException {
-        removeEarlierLists();
+        EarlierLists.remove(folder, scope);
         if (json && nulEnded) {
             throw new BadInputException("--json and --null are two forms of output; give one");
         }

@@ -24,7 +24,7 @@ import shardproof.reconcile.Verdict;
             "Bring every shard to a verdict.",
             "Run again, it resumes, or picks up changed files. On a cluster the run goes on if this command is ended."
         })
-final class VerifyCommand extends JobCommand implements ReleasingCommand {
+final class VerifyCommand extends JobCommand {
     @Mixin
     private final ShardOptions scope = new ShardOptions();
 
@@ -44,18 +44,8 @@ final class VerifyCommand extends JobCommand implements ReleasingCommand {
     private final WaiveOption waive = new WaiveOption();
 
     @Override
-    public @Nullable Path folder() {
-        return folder;
-    }
-
-    @Override
-    public ShardOptions scope() {
-        return scope;
-    }
-
-    @Override
     public Integer call() throws IOException, InterruptedException {
-        removeEarlierLists();
+        EarlierLists.remove(folder, scope);
         JobFile file = load();
         if (release && !scope.given()) {
             throw new BadInputException("--release is for good, so it needs the shards named: --shards SET");

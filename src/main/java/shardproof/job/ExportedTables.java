@@ -63,7 +63,8 @@ public final class ExportedTables {
         // Most paths have no such name at all, and the gate asks about every file.
         for (int level = 0; level < LEVELS && folder.indexOf('.') >= 0; level++) {
             String parent = ListingCheck.parentOf(folder);
-            if (folder.indexOf('.', parent.length()) >= 0 && folder.indexOf('=', parent.length()) < 0) {
+            boolean bucket = parent.equals(PathPattern.S3);
+            if (!bucket && folder.indexOf('.', parent.length()) >= 0 && folder.indexOf('=', parent.length()) < 0) {
                 found.add(folder);
             }
             folder = parent;

@@ -104,6 +104,7 @@ class GuardedDeletionTest {
         "cn-north-1, '', amazon-cn",
         "us-gov-west-1, '', amazon-us-gov",
         "us-east-1, https://Store.example:443/tenant/, https://store.example/tenant",
+        "us-east-1, https://minio.eu-west-1.elb.amazonaws.com, https://minio.eu-west-1.elb.amazonaws.com",
         "us-east-1, http://127.0.0.1:9000, http://127.0.0.1:9000"
     })
     void theScriptNamesAPlaceAsTheServiceDoes(String region, String endpoint, String place) throws Exception {

@@ -166,7 +166,10 @@ class SafeAdviceTest {
         "verify JOB --relaese --shard 0 --out FOLDER, true",
         "verify JOB --release --out FOLDER, true",
         "verify JOB --shard 0 --out FOLDER, true",
-        "release FOLDER --shard 1 --jbo job.yaml --out FOLDER, false"
+        "release FOLDER --shard --out FOLDER, true",
+        "--shard 0 release FOLDER --out FOLDER, true",
+        "relaese FOLDER --shard 0 --out FOLDER, true",
+        "release FOLDER --shard 1 --sql-allow slot --out FOLDER, false"
     })
     void aMistypedReleaseKeepsNoEarlierListOfTheShardsThatItMayMean(String call, boolean meant)
             throws IOException, SQLException {
