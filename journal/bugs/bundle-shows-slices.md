@@ -8,4 +8,4 @@
 
 **Fix.** None was tried. **The bug is open.** Each could be encrypted under a key from the sealed part, in a folder like `keys/`. That changes the format of the only backup, and too little time was left to test it.
 
-**Test.** `BundledTableTest`, which is expected to fail.
+**Test.** `OpenBundledSlicesTest`, which is expected to fail.
