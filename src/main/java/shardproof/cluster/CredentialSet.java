@@ -3,6 +3,7 @@ package shardproof.cluster;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -30,12 +31,19 @@ public record CredentialSet(Path folder) {
      */
     public void create(List<Member> controls, List<String> sharedHosts) throws IOException {
         validate(controls, sharedHosts);
-        Authority authority = Authority.create(folder);
-        Stream<Path> missing = Stream.concat(
+        List<Path> wanted = Stream.concat(
                         controls.stream().map(this::of), SHARED.stream().map(this::of))
                 .map(Credential::folder)
-                .filter(Files::notExists);
-        List<Path> made = Stream.concat(missing, Stream.of(authority.folder())).toList();
+                .toList();
+        for (Path each : wanted) {
+            if (Files.exists(each, LinkOption.NOFOLLOW_LINKS)) {
+                throw new BadInputException(
+                        each + " exists, and a new authority would not match it; choose another --dir");
+            }
+        }
+        Authority authority = Authority.create(folder);
+        List<Path> made =
+                Stream.concat(wanted.stream(), Stream.of(authority.folder())).toList();
         try {
             issueMissing(authority, controls, sharedHosts);
         } catch (IOException e) {

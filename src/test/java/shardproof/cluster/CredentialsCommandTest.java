@@ -55,6 +55,16 @@ class CredentialsCommandTest {
     }
 
     @Test
+    void noNewAuthorityIsMadeBesideTheCredentialsOfOneThatIsKeptOffline() throws IOException {
+        Files.move(folder.resolve("authority"), root.resolve("offline"));
+
+        Result again = Result.run("credentials", "init", "--dir", folder, "--controls", "a=127.0.0.1:7400");
+
+        assertThat(again.expect(2).err()).contains(folder.resolve("a").toString());
+        assertThat(folder.resolve("authority")).doesNotExist();
+    }
+
+    @Test
     void whatAKilledCommandHasLeftCountsAsNoCredential() throws IOException {
         Path draft = Files.createDirectory(folder.resolve(".draft-7f"));
         try (var files = Files.newDirectoryStream(folder.resolve("a"), "*.pem")) {
