@@ -230,6 +230,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Do the tests notice a missing defence?](mutation-testing.md)
 - [The whole suite on two cores](two-cores.md)
 - [The fast tier](fast-tier.md)
+- [The time of the whole suite](time-of-ci.md)
 - [The generator computes rows and never stores them](generator.md)
 - [A test store for 7 million directories](a-store-for-7-million.md)
 - [Trying to lose a row through the command line](careless-operator-review.md)

@@ -10,3 +10,5 @@
 | **Several Spin runs at once** | Taken for `quick`: 81 s for 221 s of CPU, on a busy machine. `full` needs too much memory. |
 | **The simulation in its own Maven from the start, at the lowest priority** | Taken. It has no clock, so it can use whatever the others leave. One quick test first fetches what both Mavens need. |
 | **Classes in alphabetical order** | Taken, so that a time measured on one machine holds on another. |
+
+The next run took 18 minutes 17 seconds for 6,233 tests. The tests began after under three minutes, and the simulation had ended after seven.

@@ -7,5 +7,6 @@
 **Cause.** The restore gave the job blanks, for which `--all` chose it. The audit's own run verified the shards, which ended the blanks. That left a report of no shards, which does not count as a pass.
 
 **Fix.** Such a report is neither a pass nor a failure. `audit` says that the job owes nothing, `--all` goes on, and `status` shows the last audit that covered a shard. `history` still lists it.
+Letting an empty report pass would weaken the rule for every audit. So a program that asks the API for those shards still gets no pass, but is now told that they owed no rows.
 
 **Test.** `AuditCommandTest.aJobThatOwesOnlyTheBlanksOfAnothersRestoreFailsNoAudit`.

@@ -168,6 +168,7 @@ class SafeAdviceTest {
         "verify JOB --shard 0 --out FOLDER, true",
         "release FOLDER --shard --out FOLDER, true",
         "--shard 0 release FOLDER --out FOLDER, true",
+        "release FOLDER --shard 1 --jbo job.yaml --out FOLDER, true",
         "relaese FOLDER --shard 0 --out FOLDER, true",
         "release FOLDER --shard 1 --sql-allow slot --out FOLDER, false"
     })

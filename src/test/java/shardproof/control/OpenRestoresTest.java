@@ -31,22 +31,6 @@ class OpenRestoresTest extends OnRestores {
         assertThat(site.verify(0).shards().getFirst().verdict()).isEqualTo(Verdict.VERIFIED);
     }
 
-    @Test
-    @KnownBug("an audit that settles all of a job's blanks refuses their shards without a cause")
-    void anotherJobsRestoreFailsNoAudit() throws Exception {
-        release(0);
-        Path bundle = bundle();
-        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
-            site.write("other-" + Site.source(workspace), Row.range(workspace, 100, 101));
-            site.write("other-" + Site.archive(workspace), Row.range(workspace, 100, 101));
-        }
-        site.verifyAs(Site.JOB.replace("notes", "other").replace("path: ", "path: other-"));
-
-        restore(bundle);
-
-        assertThat(findings()).allMatch(PASSED::contains);
-    }
-
     private void release(int shard) throws IOException {
         checkState(site.finish(site.start(List.of(shard), false, true))
                 .shards()

@@ -129,7 +129,7 @@ public final class AuditResult {
     private String ending() {
         if (report != null) {
             return audit.isAnsweredBy(report)
-                    ? "the audit has not compared this shard"
+                    ? "the audit has not compared this shard" + (report.wholeJob() ? ", since it owed no rows" : "")
                     : "the job has been given another archive since the audit began";
         }
         if (runner.finishedRun() < audit.run()) {
