@@ -88,7 +88,7 @@ public final class Verification {
     /** Shards whose table could not be read. The run goes on without them, and refuses them at its end. */
     private final NavigableMap<Integer, Refusal> unreadTables = new TreeMap<>();
 
-    /** Shards without a verdict, whose table may hold any rows as far as an audit knows. */
+    /** Shards whose table may hold any rows, as far as an audit knows. It reviews their verdicts, but makes none. */
     private final Set<Integer> unknownTables = new TreeSet<>();
 
     private final Set<Integer> settled = new TreeSet<>();
@@ -175,8 +175,7 @@ public final class Verification {
                 .thenCompose(read -> detector.surveys.unknown(runs.stream()
                         .filter(run -> run.audit() != null)
                         .flatMap(run -> run.shards().stream())
-                        .filter(shard -> shard < session.job.shardCount()
-                                && session.state().shard(shard).standing() == null)
+                        .filter(shard -> shard < session.job.shardCount())
                         .distinct()
                         .toList()))
                 .thenAccept(unknownTables::addAll);
@@ -468,7 +467,7 @@ public final class Verification {
                         .filter(shard -> run.audit() == null
                                 || (!state.temporary()
                                         && state.shard(shard).sourceIsReleased()
-                                        && !unknownTables.contains(shard))))
+                                        && (state.shard(shard).standing() != null || !unknownTables.contains(shard)))))
                 .distinct()
                 .sorted()
                 .toList();

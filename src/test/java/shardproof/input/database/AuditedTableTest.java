@@ -6,6 +6,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,8 +28,19 @@ class AuditedTableTest extends OnNotes {
         run("verify", jobFile).expect(0);
     }
 
+    @Test
+    void aVerdictThatTheAuditVoidsIsNotRenewedAfterAFailedRead() throws Exception {
+        deleteTheReleasedRows();
+        admin.execute("INSERT INTO notes VALUES (1, 'only here'); ALTER TABLE notes ADD later int");
+        run("check", script.getParent(), "--shards=0").expect(1);
+        play("compact");
+
+        run("audit", jobFile).expect(0);
+        assertThat(verdict()).isEqualTo("VOID");
+    }
+
     @ParameterizedTest
-    @ValueSource(strings = {"wipe restore", "drop restore"})
+    @ValueSource(strings = {"wipe restore", "drop restore", "compact"})
     void aTableThatWasSeenToBeGoneNeedsNoFurtherRead(String steps) throws Exception {
         deleteTheReleasedRows();
         run("verify", jobFile).expect(0);
@@ -54,6 +66,8 @@ class AuditedTableTest extends OnNotes {
             switch (step) {
                 case "wipe" ->
                     MoreFiles.deleteDirectoryContents(root.resolve("state/work"), RecursiveDeleteOption.ALLOW_INSECURE);
+                case "compact" ->
+                    Files.move(root.resolve("archive/first.parquet"), root.resolve("archive/all.parquet"));
                 case "alter" -> {
                     admin.execute("ALTER TABLE notes ADD later int");
                     run("verify", jobFile).expect(3);
