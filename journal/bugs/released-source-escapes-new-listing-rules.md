@@ -12,6 +12,8 @@ A batch that holds only [other shards' files](other-shards-batch-refuses-release
 **A regression.** At first every such trace counted for a half-deleted source too. A model, as a tester, showed with `interrupted_deletion_looks_unfinished` that a deletion which has taken one `_SUCCESS` then stops a sound release.
 Once a file is gone, only a staging folder counts, since no deletion leaves one. So an empty batch that 0.7.0 overlooked is not seen in a half-deleted source, and neither is a staging folder while the listing names a batch without its marker.
 
-**Cost.** After an upgrade or a restore, an old release does not pass the gate again until a running export beside it has finished. Audits go on.
+**Cost.** After an upgrade or a restore, an old release does not pass the gate again until a running export beside it has finished. Audits go on. So does any release after a `verify` that has refused its shard.
+
+**A gap** is [still open](absent-source-ends-doubt.md).
 
 **Test.** `FormerStoriesTest.anUnfinishedExportThatItHasReleasedPassesNoFurtherGate`, which also runs the way out, and `ReleasedBatchTest.aMarkerThatTheDeletionHasTakenStopsNoRestoredRelease`.

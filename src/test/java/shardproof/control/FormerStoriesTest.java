@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -227,6 +228,19 @@ class FormerStoriesTest {
         assertThat(release(null)).isNull();
         site.store.objects.put(staging, new byte[0]);
         assertThat(release(null)).as("beside a later export").isNull();
+    }
+
+    @Test
+    @KnownBug("a release of 0.7.0 is no longer held against a staging folder once its source has been seen empty")
+    void norDoesOneWhoseSourceWasAwayAtFirst() throws IOException {
+        open("source-kept");
+        var source = Map.copyOf(Maps.filterKeys(site.store.objects, path -> path.startsWith("s3://example/source/")));
+        source.keySet().forEach(site.store.objects::remove);
+        checkState(release(null) == null);
+        site.store.objects.putAll(source);
+        site.store.objects.put("s3://example/source/.spark-staging-1/", new byte[0]);
+
+        assertThat(release(null)).isNotNull();
     }
 
     @Test
