@@ -14,7 +14,10 @@
 So there the gate now fails as an outage if the bar lapses while another worker is still connected and may run the job. The listing itself goes on for those who permit no deletion.
 On a real cluster, one URL led the first worker to a copy without a late file, and answered the second with 503. Before the fix, `release` printed the source. After it, `release` exited with 3, found the shard void once the store was back, and released the other shard.
 
-**What stays open.** A lone worker is still believed if the other has died, has been paused for over 5 s, is set aside for lack of a right, or has not yet said where it is. So it is on a mount or on Amazon.
+**A gap.** A tester of the fix (a model) restarted the sound worker during the outage, with the script `stale_worker_beside_restarted_one`. A process that has never reached its store gives up, and so does one whose outage lasts. That worker was set aside, no longer counted, and the stale one released.
+A worker that has given up on a store now counts until it is admitted anew. So does one whose clock or certificates are wrong, since it reports the same code.
+
+**What stays open.** A lone worker is still believed if the other has died, has been paused for over 5 s, is set aside because its keys or its listings are rejected, or has not yet said where it is. So it is on a mount or on Amazon.
 Remembering a worker that has gone would let each dead one stop every gate, and the leader cannot tell it from one that was retired. The leader could list in its place, but no work that grows with the input may go through it, and an outage of the real store silences it too.
 
 **Cost.** While one of only two workers hangs, each step of that one listing waits 20 s. On an S3 other than Amazon's, a sound worker then releases nothing until the other is mended or stopped, or a third joins.

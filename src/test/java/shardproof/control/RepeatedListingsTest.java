@@ -34,6 +34,7 @@ import shardproof.common.KnownBug;
 import shardproof.control.WatchedStore.Moment;
 import shardproof.store.Place;
 import shardproof.store.StoreDownException;
+import shardproof.store.WorkerFaultException;
 import shardproof.task.ListingTask;
 import shardproof.task.ProbeTask;
 import shardproof.workstore.MemoryStore;
@@ -111,8 +112,9 @@ class RepeatedListingsTest extends OnNodes {
         assertThat(site.release(0, null).refusal()).isNull();
     }
 
-    @Test
-    void norOneWhoseOnlyPeerGetsNoAnswerFromTheRealStore() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norOneWhoseOnlyPeerGetsNoAnswerFromTheRealStore(boolean givesUp) throws IOException {
         MemoryStore objects = new MemoryStore();
         moveToBucket(objects, BALANCER);
         objects.objects.put(
@@ -121,7 +123,9 @@ class RepeatedListingsTest extends OnNodes {
         WatchedStore real = through(objects, BALANCER);
         verifyOnACopy(stale);
         real.always(Moment.BEFORE_LISTING, "/source/", () -> {
-            throw new StoreDownException("no route to the store");
+            throw givesUp
+                    ? new WorkerFaultException(Code.STORE_UNAVAILABLE, "the store cannot be reached")
+                    : new StoreDownException("no route to the store");
         });
         join("sound", real);
 
@@ -130,6 +134,10 @@ class RepeatedListingsTest extends OnNodes {
                 .hasMessageContaining("only the worker odd");
 
         real.behave();
+        if (givesUp) {
+            assertThat(setAside()).containsExactly("sound");
+            join("mended", real);
+        }
         assertThat(site.release(1, null).refusal()).isNotNull();
         assertThat(site.release(0, null).refusal()).isNull();
     }

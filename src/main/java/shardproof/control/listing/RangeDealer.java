@@ -89,9 +89,7 @@ final class RangeDealer {
 
     /** The listing itself goes on, since others may wait for it who permit no deletion. */
     private void failGatesIfUnconfirmed(WorkerChoice choice, String folder) {
-        if (!choice.fellToBarred()
-                || !Stores.isRemote(folder)
-                || !scheduler.hasWorkerBesides(job, Set.of(choice.finisher()))) {
+        if (!choice.fellToBarred() || !Stores.isRemote(folder) || !scheduler.hasPeer(job, choice.finisher())) {
             return;
         }
         String worker = scheduler.workerNames().getOrDefault(choice.finisher(), choice.finisher());
@@ -115,7 +113,7 @@ final class RangeDealer {
 
     private void noteIfLone(String worker, Collection<String> before, Set<String> present) {
         if (before.stream().noneMatch(other -> !other.equals(worker) && present.contains(other))
-                && scheduler.hasWorkerBesides(job, Set.of(worker))) {
+                && scheduler.hasPeer(job, worker)) {
             loneListings++;
         }
     }

@@ -31,6 +31,9 @@ final class KnownWorker {
     /** By job, the id of the places on which it has been admitted. */
     final Map<String, String> admitted = new HashMap<>();
 
+    /** The jobs for which it has given up on a store, until it is admitted anew or excluded. */
+    final Set<String> cutOff = new LinkedHashSet<>();
+
     Request.Poll poll;
     CompletableFuture<Reply.Assigned> reply = new CompletableFuture<>();
     long heardAt;

@@ -127,6 +127,13 @@ public final class Scheduler {
         return present().anyMatch(worker -> !ids.contains(worker.poll.worker()) && faults.mayRun(worker, job));
     }
 
+    /** The same, but a worker counts too whose store does not answer, since that may be the real one. */
+    public boolean hasPeer(String job, String workerId) {
+        return present()
+                .anyMatch(worker -> !workerId.equals(worker.poll.worker())
+                        && (faults.mayRun(worker, job) || worker.cutOff.contains(job)));
+    }
+
     /** Whether a worker has lately been slow to poll or to work. */
     public boolean lags(String workerId) {
         KnownWorker worker = workers.get(workerId);
@@ -507,6 +514,9 @@ public final class Scheduler {
         }
         if (workerFault != null) {
             faults.setAside(worker, task.job(), stall.cause(), ticks);
+            if (workerFault == Code.STORE_UNAVAILABLE) {
+                worker.cutOff.add(task.job());
+            }
             // A full disk is waited out, like a full work store.
             if (workerFault != Code.WORK_STORE && faults.affectsAll(task.job()) && knowsAllWorkers()) {
                 fail(task, Result.Refused.of(new Refusal(workerFault, stall.cause())));

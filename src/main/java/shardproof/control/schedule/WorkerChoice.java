@@ -43,9 +43,9 @@ public final class WorkerChoice {
         lapsed = true;
     }
 
-    /** Whether a barred worker's result counted, because the others had let the bar lapse. */
+    /** Whether a barred worker's result counted, because no other took the task. */
     public boolean fellToBarred() {
-        return lapsed && barred.contains(finisher());
+        return barred.contains(finisher());
     }
 
     /** Whose result counted. */

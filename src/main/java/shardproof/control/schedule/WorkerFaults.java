@@ -65,10 +65,14 @@ final class WorkerFaults {
         if (worker.admitted.put(job, places) == null && fault != null && fault.ofPlace()) {
             byJobAndWorker.remove(job, worker);
         }
+        if (fault == null) {
+            worker.cutOff.remove(job);
+        }
     }
 
     void exclude(KnownWorker worker, String job, String cause, long now) {
         worker.admitted.remove(job);
+        worker.cutOff.remove(job);
         setAside(worker, job, new Fault(cause, now + SET_ASIDE_TICKS, true));
     }
 
