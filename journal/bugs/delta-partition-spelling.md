@@ -13,6 +13,8 @@ For the same reason the data file need not agree with the log about such a colum
 **The first cure failed.** After Spark had rewritten the file, the table passed and delta-rs still failed, since it parses the values of removed files too. Plain use can get there: `REPLACE TABLE` turned a partition of text into one of integers, and delta-rs could not open the result.
 So the values of the files that were removed since the last checkpoint are checked as well. Each of these tables passed, and opened, after Spark's next checkpoint.
 
+**Two needless refusals.** A tester of the fix (a model) made two more tables with Spark. `CONVERT TO DELTA` had kept a folder's `2024-1-5`, which both engines read, and which now passes. A date that was widened to a timestamp had left a bare day, for which Spark was blamed too. That now counts only against delta-rs.
+
 **What remains.** A file that only the checkpoint adds is missed if its removal leaves out the optional partition values. Spark's removals had them. delta-rs's reader for pyarrow also failed on a table that stores a day of the year 10000 in a plain column, which Python cannot hold. That is not refused.
 
 **Tests.** `DeltaReadingsTest.anUncomparedPartitionMustBeReadable`, and the two tests after it.

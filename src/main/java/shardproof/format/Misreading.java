@@ -99,7 +99,10 @@ public enum Misreading {
             "Delete _delta_log/_last_checkpoint, which is only a hint",
             DELTA_RS),
     INVALID_PARTITION("its partition value in the log is not one of its type", Cure.LOAD, SPARK, DELTA_RS),
-    SHORT_PARTITION("its partition value has fewer decimal places than its type", Cure.REWRITE, DELTA_RS),
+    SHORT_PARTITION(
+            "its partition value has fewer decimal places than its type, or lacks its time of day",
+            Cure.REWRITE,
+            DELTA_RS),
     FAR_PARTITION("its partition value lies outside the years 1 to 9999", Cure.TEXT, DELTA_RS),
     REMOVED_PARTITION(
             "the log still names a removed file whose partition value is not of its present type",

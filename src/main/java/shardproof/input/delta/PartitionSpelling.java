@@ -6,6 +6,9 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.ResolverStyle;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import shardproof.format.Misreading;
@@ -20,6 +23,11 @@ final class PartitionSpelling {
     private static final Pattern NO_NUMBER = Pattern.compile("NaN|-?(inf|Infinity)");
     private static final Pattern INSTANT =
             Pattern.compile("[-+0-9]+( [0-9:]{8}(\\.[0-9]{1,6})?|T[0-9:]{8}(\\.[0-9]{1,6})?(Z|[+-][0-9:]{5}))");
+
+    /** Spark's CONVERT TO DELTA keeps a folder's 2024-1-5. */
+    private static final DateTimeFormatter DAY =
+            DateTimeFormatter.ofPattern("uuuu-M-d", Locale.ROOT).withResolverStyle(ResolverStyle.STRICT);
+
     private static final int LAST_YEAR = 9999;
 
     private PartitionSpelling() {}
@@ -64,8 +72,8 @@ final class PartitionSpelling {
             case INT -> invalidUnless(matches(INTEGER, text) && new BigInteger(text).bitLength() < column.width());
             case FLOAT -> invalidUnless(matches(NUMBER, text) || matches(NO_NUMBER, text));
             case DECIMAL -> matches(NUMBER, text) ? flawOf(column, new BigDecimal(text)) : Misreading.INVALID_PARTITION;
-            case DATE -> flawOfYear(LocalDate.parse(text).getYear());
-            case TIMESTAMP -> matches(INSTANT, text) ? flawOfYear(yearOf(text)) : Misreading.INVALID_PARTITION;
+            case DATE -> flawOfYear(LocalDate.parse(text, DAY).getYear());
+            case TIMESTAMP -> matches(INSTANT, text) ? flawOfYear(yearOf(text)) : flawOfBareDay(text);
             default -> null;
         };
     }
@@ -80,6 +88,12 @@ final class PartitionSpelling {
             return Misreading.SHORT_PARTITION;
         }
         return scale > 0 && value.signum() < 0 ? Misreading.NEGATIVE_PARTITION : null;
+    }
+
+    /** Spark leaves one where it widens a date. */
+    private static Misreading flawOfBareDay(String text) {
+        var _ = LocalDate.parse(text);
+        return Misreading.SHORT_PARTITION;
     }
 
     private static int yearOf(String instant) {

@@ -221,7 +221,10 @@ class DeltaReadingsTest {
             'date'                    | 'body': '2024-13-45'                  | not one of its type
             'timestamp'               | 'body': '2024-01-31 23:00:00'         |
             'timestamp'               | 'body': '2024-01-31T23:00:00.000000Z' |
-            'timestamp'               | 'body': '2024-01-31'                  | not one of its type
+            'timestamp'               | 'body': '2024-01-31'                  | time of day, so delta-rs may
+            'timestamp'               | 'body': 'noon'                        | not one of its type
+            'date'                    | 'body': '2024-1-5'                    |
+            'date'                    | 'body': '2024-2-30'                   | not one of its type
             """)
     void anUncomparedPartitionMustBeReadable(String type, String value, String fault) throws Exception {
         job = Inputs.withArchive(Inputs.job(delta.folder, "id int"), leavingOut("body"));
