@@ -56,6 +56,21 @@ Later runs took new seeds from 40,000 on, on three builds: about 850, 2,477 and 
 The others refuse something sound or keep an erasure open, and most of those remain. Three of them came from fixes that were an hour old, so replaying each failure on the earlier build paid off.
 A thread plays about 0.3 sequences a second. The profile is flat, and I ran them with the JVM's own compiler thresholds.
 
+The last runs took new seeds on six builds, each on four threads of a busy machine. They played 7,548 sequences, so the goal of 20,000 was missed again. None passed a loss.
+
+| Build | First seed | Played | Refused something sound | Kept an erasure open | Lost a count | Passed an erased row |
+|---|---|---|---|---|---|---|
+| `bbacae14` | 100,000 | 1,610 | 8 | 2 | 19 | 0 |
+| `89380d6e`, before its rebase | 102,000 | 1,327 | 8 | 0 | 0 | 1 |
+| `81ff0761`, before its rebase | 104,000 | 1,065 | 6 | 2 | 0 | 0 |
+| `ab1d5654`, before its rebase | 106,000 | 1,589 | 5 | 1 | 0 | 1 |
+| `2c35b9bb` | 108,000 | 1,663 | 7 | 1 | 0 | 0 |
+| The same, with the test of top-ups under an added column | 112,000 | 294 | 1 | 0 | 0 | 0 |
+
+Each of the 33 failures after the first row fails in the same way on `bbacae14`. Seed 103271 is [an open bug](bugs/withdrawal-undoes-second-redaction.md). Seed 106425 is, by reading, the oracle's mistake: it forbids the redacted form of a row that was accepted again while its redaction was open.
+
+These runs prove less than they seem to. In the same hours, testers found [two](bugs/lost-top-up-passes-gate.md) [passes](bugs/withdrawal-drops-certified-late-row.md) of a lost row that no seed had shown. No move deletes only a part of an export, or exports an erased row anew.
+
 ## Where the oracle was wrong
 
 - It expected an erasure to close job by job. It closes when the last job has finished, and a further act can call for another round of audits.

@@ -9,7 +9,9 @@
 **Fix.** `verify` refuses a top-up wherever the ledger shows that its rows were erased, and `erase --gone` lets them in. A shard without a release goes by its kept keys, as its audit does.
 A released one has only digests, so the later rows must be just what a record has lost to its erasures.
 
-**Still open.** In a released shard, a top-up passes with some of the erased rows, with others beside them, or with those of only one of several erasures. So does one after an acceptance there, and one in any shard whose keys are lost.
+The first version took every base that was found by reading for an accepted one, so an added column turned the test off. A tester (a model) found that, and `ReturnedRowsTest.evenIfTheJobHasGainedAColumn` shows it.
+
+**Still open.** In a released shard, a top-up passes with some of the erased rows, with others beside them, or with those of only one of several erasures. So does one after an acceptance or an added column there, or with the rows of several releases, and one in any shard whose keys are lost.
 
 | Option | Why it lost |
 |---|---|

@@ -10,6 +10,6 @@
 
 Adding the hidden rows back by their keys would spare the refusal. It was not built, since two sums do not show that those are still the certified rows.
 
-**Cost.** After such a withdrawal the archive has to be accepted. Remainders that unreleased builds have recorded stay as they are.
+**Cost.** After such a withdrawal the archive has to be accepted. A tester showed that this also hits a second withdrawal in a row across a released top-up with a selected row, which passed before. That is open, and the fix stays, since the old bug lost a row. Of the tester's ten hardest random stories none now passes a wrong archive, and nine need the acceptance. Remainders that unreleased builds have recorded stay as they are.
 
-**Test.** `WithdrawnErasureTest.orOneThatWasCertifiedDuringIt`.
+**Test.** `WithdrawnErasureTest.orOneThatWasCertifiedDuringIt`. `OpenErasureRefusalsTest.twoBegunErasuresInARowAreWithdrawnAfterATopUp` is expected to fail.

@@ -71,6 +71,24 @@ class ReturnedRowsTest extends OnErasures {
         passes();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 9})
+    void evenIfTheJobHasGainedAColumn(int id) throws Exception {
+        check();
+        eraseTenantThree();
+        site.write(
+                "job.yaml",
+                Site.JOB.replace("body: string}", "body: string, priority: int}") + "defaults: {priority: 0}\n");
+        writeLate(3, id);
+
+        assertThat(site.verify(0).shards().getFirst().code()).isEqualTo(id == 1 ? Code.RELEASED_ROWS_DIFFER : null);
+        if (id == 1) {
+            recorded(ask(null, true, false, 0));
+        }
+        releaseAll();
+        passes();
+    }
+
     @Test
     void aTopUpOfJustTheErasedRowsIsRefusedAfterOtherTopUpsAndAWipe() throws Exception {
         releaseAll();

@@ -171,7 +171,8 @@ final class TopUpStage {
     /** Refuses later rows that an erasure has taken. Those that an acceptance has let in again are part of a base that it holds. */
     private CompletableFuture<Candidate> withoutErasedRows(Candidate candidate) {
         int shard = candidate.found().shard();
-        if (candidate.topUp().holds() != null) {
+        Digest held = candidate.topUp().holds();
+        if (held != null && held.count() > candidate.topUp().base().count()) {
             return completedFuture(candidate);
         }
         return (rule.wereErased(shard, candidate.later().rows())
