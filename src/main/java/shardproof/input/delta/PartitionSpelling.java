@@ -28,6 +28,9 @@ final class PartitionSpelling {
     private static final DateTimeFormatter DAY =
             DateTimeFormatter.ofPattern("uuuu-M-d", Locale.ROOT).withResolverStyle(ResolverStyle.STRICT);
 
+    /** That format alone would take any number of digits. */
+    private static final Pattern DAY_DIGITS = Pattern.compile("[+-]?[0-9]{4,7}-[0-9]{1,2}-[0-9]{1,2}");
+
     private static final int LAST_YEAR = 9999;
 
     private PartitionSpelling() {}
@@ -72,7 +75,10 @@ final class PartitionSpelling {
             case INT -> invalidUnless(matches(INTEGER, text) && new BigInteger(text).bitLength() < column.width());
             case FLOAT -> invalidUnless(matches(NUMBER, text) || matches(NO_NUMBER, text));
             case DECIMAL -> matches(NUMBER, text) ? flawOf(column, new BigDecimal(text)) : Misreading.INVALID_PARTITION;
-            case DATE -> flawOfYear(LocalDate.parse(text, DAY).getYear());
+            case DATE ->
+                matches(DAY_DIGITS, text)
+                        ? flawOfYear(LocalDate.parse(text, DAY).getYear())
+                        : Misreading.INVALID_PARTITION;
             case TIMESTAMP -> matches(INSTANT, text) ? flawOfYear(yearOf(text)) : flawOfBareDay(text);
             default -> null;
         };
@@ -92,8 +98,9 @@ final class PartitionSpelling {
 
     /** Spark leaves one where it widens a date. */
     private static Misreading flawOfBareDay(String text) {
-        var _ = LocalDate.parse(text);
-        return Misreading.SHORT_PARTITION;
+        return flawOfYear(LocalDate.parse(text).getYear()) == null
+                ? Misreading.SHORT_PARTITION
+                : Misreading.INVALID_PARTITION;
     }
 
     private static int yearOf(String instant) {

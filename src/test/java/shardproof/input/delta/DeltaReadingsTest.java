@@ -224,6 +224,8 @@ class DeltaReadingsTest {
             'timestamp'               | 'body': '2024-01-31'                  | time of day, so delta-rs may
             'timestamp'               | 'body': 'noon'                        | not one of its type
             'date'                    | 'body': '2024-1-5'                    |
+            'date'                    | 'body': '2024-01-005'                 | not one of its type
+            'timestamp'               | 'body': '+300000-01-05'               | not one of its type
             'date'                    | 'body': '2024-2-30'                   | not one of its type
             """)
     void anUncomparedPartitionMustBeReadable(String type, String value, String fault) throws Exception {
