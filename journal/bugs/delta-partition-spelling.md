@@ -15,7 +15,7 @@ So the values of the files that were removed since the last checkpoint are check
 
 **Two needless refusals.** A tester of the fix (a model) made two more tables with Spark. `CONVERT TO DELTA` had kept a folder's `2024-1-5`, which both engines read, and which now passes. A date that was widened to a timestamp had left a bare day, for which Spark was blamed too. That now counts only against delta-rs.
 
-**A gap.** The form that admits `2024-1-5` at first took `2024-01-005` too, on which both engines fail, and a bare day of any year for a timestamp. A model found both as its tester, in logs that it had edited. Both are refused now.
+**A gap.** The form that admits `2024-1-5` at first took `2024-01-005` too, on which both engines fail, and a bare day of any year for a timestamp. A model found both as its tester, in logs that it had edited. Both are refused now. A widened `2024-1-5` was held against Spark too, and now shares the form of dates.
 
 **What remains.** A file that only the checkpoint adds is missed if its removal leaves out the optional partition values. Spark's removals had them. delta-rs's reader for pyarrow also failed on a table that stores a day of the year 10000 in a plain column, which Python cannot hold. That is not refused.
 

@@ -75,10 +75,7 @@ final class PartitionSpelling {
             case INT -> invalidUnless(matches(INTEGER, text) && new BigInteger(text).bitLength() < column.width());
             case FLOAT -> invalidUnless(matches(NUMBER, text) || matches(NO_NUMBER, text));
             case DECIMAL -> matches(NUMBER, text) ? flawOf(column, new BigDecimal(text)) : Misreading.INVALID_PARTITION;
-            case DATE ->
-                matches(DAY_DIGITS, text)
-                        ? flawOfYear(LocalDate.parse(text, DAY).getYear())
-                        : Misreading.INVALID_PARTITION;
+            case DATE -> flawOfDay(text);
             case TIMESTAMP -> matches(INSTANT, text) ? flawOfYear(yearOf(text)) : flawOfBareDay(text);
             default -> null;
         };
@@ -98,8 +95,12 @@ final class PartitionSpelling {
 
     /** Spark leaves one where it widens a date. */
     private static Misreading flawOfBareDay(String text) {
-        return flawOfYear(LocalDate.parse(text).getYear()) == null
-                ? Misreading.SHORT_PARTITION
+        return flawOfDay(text) == null ? Misreading.SHORT_PARTITION : Misreading.INVALID_PARTITION;
+    }
+
+    private static @Nullable Misreading flawOfDay(String text) {
+        return matches(DAY_DIGITS, text)
+                ? flawOfYear(LocalDate.parse(text, DAY).getYear())
                 : Misreading.INVALID_PARTITION;
     }
 

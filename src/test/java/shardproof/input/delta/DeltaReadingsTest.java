@@ -222,6 +222,7 @@ class DeltaReadingsTest {
             'timestamp'               | 'body': '2024-01-31 23:00:00'         |
             'timestamp'               | 'body': '2024-01-31T23:00:00.000000Z' |
             'timestamp'               | 'body': '2024-01-31'                  | time of day, so delta-rs may
+            'timestamp'               | 'body': '2024-1-5'                    | time of day, so delta-rs may
             'timestamp'               | 'body': 'noon'                        | not one of its type
             'date'                    | 'body': '2024-1-5'                    |
             'date'                    | 'body': '2024-01-005'                 | not one of its type
