@@ -133,3 +133,6 @@ for a present one, and the test looks up 3,040 under random hash keys, so it fai
 
 The simulation's seed 467 met a case that its model lacked, once a fix had shifted the random draws: a half-deleted source gains a file whose rows all lie outside the range. That is a top-up of no rows, in 0.7.0 too.
 The model now demands of any top-up that the archive has exactly the released rows, and the source no others.
+
+`RandomFaultsTest` failed once before its first fault, in term 1, with all nodes open and within one entry of each other. Its set-up waited for every node to equal a copy of the leader's entries, while its clients were already writing.
+One entry between the copy and the comparison made that impossible for good. The set-up now waits until every node begins with that copy. The clients, faults, seeds and limits are unchanged, and so is the exact comparison after the clients have stopped.

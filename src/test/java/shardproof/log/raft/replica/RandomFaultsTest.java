@@ -53,7 +53,7 @@ class RandomFaultsTest {
                     .map(node -> threads.submit(() -> client(node)))
                     .toList();
             try {
-                cluster.agreed();
+                cluster.caughtUp();
                 for (Node node : cluster.nodes) {
                     node.backUp();
                 }

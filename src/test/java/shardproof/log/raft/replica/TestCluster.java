@@ -473,6 +473,19 @@ public final class TestCluster implements AutoCloseable {
         return entries.stream().distinct().toList();
     }
 
+    /** Waits until all nodes are open and begin with what the leader has now. Beside a writer they need never be equal. */
+    void caughtUp() {
+        List<String> entries = List.copyOf(write().machine.entries());
+        await(
+                "the nodes to catch up",
+                () -> nodes.stream()
+                        .allMatch(node -> node.isOpen()
+                                && node.machine.entries().stream()
+                                        .limit(entries.size())
+                                        .toList()
+                                        .equals(entries)));
+    }
+
     public void await(String what, BooleanSupplier condition) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         while (!condition.getAsBoolean()) {
