@@ -1,0 +1,90 @@
+"""Compiles the Java files that have changed, and those that use them, into Maven's folders (journal/changed-files.md).
+
+A class that reaches a changed one only by inheritance can be missed, so the whole suite compiles everything afresh.
+"""
+
+import os
+import re
+import subprocess
+import sys
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+
+CLASS_PATH = Path("target/class-path")
+
+
+@dataclass(frozen=True)
+class Tree:
+    sources: Path
+    classes: Path
+
+
+TREES = (
+    Tree(Path("src/main/java"), Path("target/classes")),
+    Tree(Path("src/test/java"), Path("target/test-classes")),
+)
+
+
+def libraries() -> str:
+    if not CLASS_PATH.exists() or CLASS_PATH.stat().st_mtime < Path("pom.xml").stat().st_mtime:
+        goal = "org.apache.maven.plugins:maven-dependency-plugin:3.8.1:build-classpath"
+        subprocess.run(["mvn", "--batch-mode", "--quiet", goal, f"-Dmdep.outputFile={CLASS_PATH}"], check=True)
+        CLASS_PATH.touch()
+    return CLASS_PATH.read_text()
+
+
+def class_files(tree: Tree) -> dict[str, list[Path]]:
+    """By the name of their top-level class, such as shardproof/rules/Judge."""
+    found: dict[str, list[Path]] = defaultdict(list)
+    for file in tree.classes.rglob("*.class"):
+        found[re.split(r"[$.]", file.relative_to(tree.classes).as_posix())[0]].append(file)
+    return found
+
+
+def is_outdated(source: Path, files: list[Path]) -> bool:
+    return not source.exists() or source.stat().st_mtime_ns > min(file.stat().st_mtime_ns for file in files)
+
+
+def delete_outdated_classes() -> None:
+    """Deleting comes first, so that a run after a failed one still knows what to compile."""
+    compiled = [(tree, name, files) for tree in TREES for name, files in class_files(tree).items()]
+    changed = {name for tree, name, files in compiled if is_outdated(tree.sources / f"{name}.java", files)}
+    if not changed:
+        return
+    named = {name.encode() for name in changed}
+    for _, name, files in compiled:
+        used = (re.findall(rb"shardproof/[a-z0-9/]*[A-Z]\w*", file.read_bytes()) for file in files)
+        if name in changed or any(not named.isdisjoint(names) for names in used):
+            for file in files:
+                file.unlink()
+
+
+def compile_missing(tree: Tree, class_path: str) -> int:
+    missing = [
+        str(source)
+        for source in tree.sources.rglob("*.java")
+        if not (tree.classes / source.relative_to(tree.sources)).with_suffix(".class").exists()
+    ]
+    if not missing:
+        return 0
+    javac = Path(os.environ["JAVA_HOME"], "bin/javac")
+    jvm = ["-J-XX:TieredStopAtLevel=1", "-J-XX:+UseSerialGC"]
+    options = ["-g", "-proc:none", "-implicit:none", "-Xpkginfo:always", "-encoding", "UTF-8"]
+    vectors = ["--add-modules=jdk.incubator.vector", "-Xlint:-incubating"]
+    places = ["-d", str(tree.classes), "-cp", class_path]
+    return subprocess.run([javac, *jvm, *options, *vectors, *places, *missing], check=False).returncode
+
+
+def main() -> int:
+    class_path = libraries()
+    delete_outdated_classes()
+    for tree in TREES:
+        class_path = f"{tree.classes}{os.pathsep}{class_path}"
+        if status := compile_missing(tree, class_path):
+            return status
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
