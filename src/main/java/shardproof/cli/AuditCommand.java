@@ -25,7 +25,7 @@ import shardproof.cli.output.StatusReport;
 import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.common.TemporaryFolder;
-import shardproof.control.export.JobExport;
+import shardproof.control.custody.export.JobExport;
 import shardproof.evidence.Bundle;
 import shardproof.evidence.EvidenceFolder;
 import shardproof.job.Job;

@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import shardproof.control.export.JobExport;
+import shardproof.control.custody.export.JobExport;
 import shardproof.evidence.Bundle;
 import shardproof.evidence.EvidenceFolder;
 

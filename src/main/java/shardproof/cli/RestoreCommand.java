@@ -7,7 +7,7 @@ import picocli.CommandLine.Option;
 import shardproof.api.Reply;
 import shardproof.cli.client.Connection;
 import shardproof.common.BadInputException;
-import shardproof.control.export.JobExport;
+import shardproof.control.custody.export.JobExport;
 import shardproof.evidence.Bundle;
 import shardproof.job.ShardSet;
 

@@ -19,7 +19,7 @@ import shardproof.api.ShardStatus;
 import shardproof.api.ShardStatus.Alarm;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
-import shardproof.control.release.LossStep;
+import shardproof.control.custody.release.LossStep;
 import shardproof.control.service.ShardViews;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Verdict;

@@ -12,7 +12,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.JobStatus;
-import shardproof.control.erase.ArchiveTurns;
+import shardproof.control.custody.erase.ArchiveTurns;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.WorkingSets;
 import shardproof.control.runtime.Precedence;

@@ -13,7 +13,7 @@ import shardproof.api.Request;
 import shardproof.api.UnavailableException;
 import shardproof.common.BadInputException;
 import shardproof.common.Sha256;
-import shardproof.control.proof.MapEdits;
+import shardproof.control.custody.proof.MapEdits;
 import shardproof.control.runtime.Alarms;
 import shardproof.control.runtime.Appender;
 import shardproof.control.runtime.Environment;

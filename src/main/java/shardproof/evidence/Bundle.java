@@ -30,7 +30,7 @@ import shardproof.common.LostOutputException;
 import shardproof.common.Parallel;
 import shardproof.common.PrivateFiles;
 import shardproof.common.TemporaryFolder;
-import shardproof.control.export.JobExport;
+import shardproof.control.custody.export.JobExport;
 import shardproof.job.ShardSet;
 import shardproof.rules.Placing;
 import shardproof.rules.Release;

@@ -12,7 +12,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import shardproof.certificate.ActVolume;
-import shardproof.control.export.JobExport;
+import shardproof.control.custody.export.JobExport;
 import shardproof.control.service.EvidenceNames;
 import shardproof.job.ShardSet;
 import shardproof.manifest.Node;

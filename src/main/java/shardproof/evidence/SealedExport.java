@@ -18,7 +18,7 @@ import shardproof.certificate.Envelope;
 import shardproof.certificate.Sealed;
 import shardproof.common.Json;
 import shardproof.common.Sha256;
-import shardproof.control.export.JobExport;
+import shardproof.control.custody.export.JobExport;
 import shardproof.control.service.HeapBudget;
 import shardproof.rules.Release;
 

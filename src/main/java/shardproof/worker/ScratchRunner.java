@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.Set;
 import shardproof.task.Result;
 import shardproof.task.ScratchTask;
+import shardproof.worker.runtime.TaskContext;
+import shardproof.worker.runtime.TaskStores;
 
 /** Runs each kind of {@link ScratchTask}. */
 final class ScratchRunner {

@@ -24,6 +24,20 @@ import shardproof.task.Result;
 import shardproof.task.ScanTask;
 import shardproof.task.ScratchTask;
 import shardproof.task.Task;
+import shardproof.worker.compare.CompareRunner;
+import shardproof.worker.compare.OffenderRunner;
+import shardproof.worker.custody.CustodyRunner;
+import shardproof.worker.custody.ProbeRunner;
+import shardproof.worker.custody.ProofRunner;
+import shardproof.worker.database.DatabaseRunner;
+import shardproof.worker.listing.ListingRunner;
+import shardproof.worker.manifest.ManifestRunner;
+import shardproof.worker.read.InputReader;
+import shardproof.worker.runtime.RefusalException;
+import shardproof.worker.runtime.TaskContext;
+import shardproof.worker.runtime.TaskStores;
+import shardproof.worker.runtime.WorkerDiskException;
+import shardproof.worker.scan.ScanRunner;
 import shardproof.workstore.LostObjectException;
 
 /** Runs one task to its report, on the calling thread. */

@@ -36,6 +36,11 @@ import shardproof.task.Assignment;
 import shardproof.task.JobContext;
 import shardproof.task.Report;
 import shardproof.task.Result;
+import shardproof.worker.runtime.DatabaseConnections;
+import shardproof.worker.runtime.FindingOutbox;
+import shardproof.worker.runtime.Scanners;
+import shardproof.worker.runtime.SpillDirectory;
+import shardproof.worker.runtime.TaskContext;
 
 /** Pulls tasks, runs them and hands in their results. It keeps nothing that matters: it may die at any moment. */
 public final class Worker implements AutoCloseable {
@@ -239,7 +244,7 @@ public final class Worker implements AutoCloseable {
         if (lease == null) {
             execute(assignment);
         } else {
-            ScopedValue.where(DatabaseRunner.LEASE, lease).run(() -> execute(assignment));
+            ScopedValue.where(DatabaseConnections.LEASE, lease).run(() -> execute(assignment));
             connectionLeases.remove(assignment.id(), lease);
         }
     }

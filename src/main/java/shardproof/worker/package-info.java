@@ -1,5 +1,5 @@
 /**
  * Pulls tasks and runs them. All listing, reading and hashing happens here, and nothing that matters is kept here.
- * {@code TaskRunner} names the class for each task. {@code ChunkScan} is the first read, and {@code SecondRead} all later ones.
+ * {@code TaskRunner} names the class for each task.
  */
 package shardproof.worker;

@@ -15,7 +15,7 @@ import shardproof.api.Request;
 import shardproof.api.ShardStatus;
 import shardproof.cli.client.AuditRun;
 import shardproof.cli.client.Connection;
-import shardproof.control.export.JobExport;
+import shardproof.control.custody.export.JobExport;
 import shardproof.evidence.Bundle;
 import shardproof.job.JobFile;
 import shardproof.ledger.CustodyCommand;

@@ -30,7 +30,7 @@ import shardproof.common.Code;
 import shardproof.common.Json;
 import shardproof.common.KnownBug;
 import shardproof.control.WatchedStore.Moment;
-import shardproof.control.export.JobExport;
+import shardproof.control.custody.export.JobExport;
 import shardproof.job.JobFile;
 import shardproof.ledger.Command;
 import shardproof.ledger.Ledger;

@@ -34,7 +34,7 @@ import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.common.KnownBug;
 import shardproof.common.Refusal;
-import shardproof.control.export.JobExport;
+import shardproof.control.custody.export.JobExport;
 import shardproof.job.Job;
 import shardproof.job.SideSettings;
 import shardproof.reconcile.Verdict;

@@ -19,7 +19,7 @@ import shardproof.common.BadInputException;
 import shardproof.common.Json;
 import shardproof.common.Jvm;
 import shardproof.common.Sha256;
-import shardproof.control.export.JobExport;
+import shardproof.control.custody.export.JobExport;
 import shardproof.control.service.HeapBudget;
 import shardproof.job.Job;
 import shardproof.ledger.Ledger;

@@ -27,9 +27,9 @@ import shardproof.task.Assignment;
 import shardproof.task.CompareTask;
 import shardproof.task.Report;
 import shardproof.task.Task;
-import shardproof.worker.TaskContext;
 import shardproof.worker.TaskRunner;
 import shardproof.worker.Worker;
+import shardproof.worker.runtime.TaskContext;
 import shardproof.workstore.MemoryStore;
 
 /**

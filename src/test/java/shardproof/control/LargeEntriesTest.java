@@ -19,7 +19,7 @@ import shardproof.api.Request;
 import shardproof.certificate.BadEvidenceException;
 import shardproof.common.Json;
 import shardproof.common.Sha256;
-import shardproof.control.export.JobExport;
+import shardproof.control.custody.export.JobExport;
 import shardproof.control.runtime.Appender;
 import shardproof.control.runtime.Environment;
 import shardproof.control.runtime.Futures;

@@ -25,9 +25,9 @@ import shardproof.task.ListingResult;
 import shardproof.task.ListingTask;
 import shardproof.task.Report;
 import shardproof.task.Task;
-import shardproof.worker.TaskContext;
 import shardproof.worker.TaskRunner;
 import shardproof.worker.Worker;
+import shardproof.worker.runtime.TaskContext;
 
 /**
  * Only a large job merges its summaries twice, and packs the records of its joins. Here each listed file is called a huge

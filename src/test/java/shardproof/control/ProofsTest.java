@@ -22,7 +22,7 @@ import shardproof.certificate.BadEvidenceException;
 import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.common.Json;
-import shardproof.control.export.JobExport;
+import shardproof.control.custody.export.JobExport;
 import shardproof.ledger.Command;
 import shardproof.rules.custody.Act;
 import shardproof.store.Place;

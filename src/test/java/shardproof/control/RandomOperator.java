@@ -30,7 +30,7 @@ import shardproof.control.RandomOperatorFiles.File;
 import shardproof.control.RandomOperatorFiles.Row;
 import shardproof.control.RandomOperatorModel.Known;
 import shardproof.control.RandomOperatorModel.Promise;
-import shardproof.control.export.JobExport;
+import shardproof.control.custody.export.JobExport;
 import shardproof.evidence.ServiceEvidence;
 import shardproof.job.Job;
 import shardproof.manifest.Manifest;

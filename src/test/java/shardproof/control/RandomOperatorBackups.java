@@ -17,7 +17,7 @@ import shardproof.certificate.BadEvidenceException;
 import shardproof.common.BadInputException;
 import shardproof.common.TemporaryFolder;
 import shardproof.control.RandomOperatorArchive.Item;
-import shardproof.control.export.JobExport;
+import shardproof.control.custody.export.JobExport;
 import shardproof.evidence.Bundle;
 import shardproof.rules.custody.Obligation;
 

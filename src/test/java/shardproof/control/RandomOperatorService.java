@@ -32,8 +32,8 @@ import shardproof.task.ListingTask;
 import shardproof.task.Report;
 import shardproof.task.Result;
 import shardproof.task.Task;
-import shardproof.worker.TaskContext;
 import shardproof.worker.TaskRunner;
+import shardproof.worker.runtime.TaskContext;
 
 /**
  * A real coordinator, ledger and task runner on the caller's thread. A call returns once every run has ended, and the

@@ -20,8 +20,8 @@ import shardproof.task.Result;
 import shardproof.task.ScanResult;
 import shardproof.task.ScanTask;
 import shardproof.task.Task;
-import shardproof.worker.TaskContext;
 import shardproof.worker.TaskRunner;
+import shardproof.worker.runtime.TaskContext;
 
 /** Speaks a worker's protocol in steps instead of threads, and runs its tasks with the real {@link TaskRunner}. */
 final class SimulationWorker {

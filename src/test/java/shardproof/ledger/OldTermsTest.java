@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import shardproof.certificate.BadEvidenceException;
-import shardproof.control.export.JobExport;
+import shardproof.control.custody.export.JobExport;
 import shardproof.job.Job;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;

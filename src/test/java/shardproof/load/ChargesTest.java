@@ -45,7 +45,7 @@ import shardproof.task.ManifestTask;
 import shardproof.task.ProbeTask;
 import shardproof.task.Result;
 import shardproof.task.Task;
-import shardproof.worker.TaskContext;
+import shardproof.worker.runtime.TaskContext;
 import shardproof.workstore.EvidenceStore;
 import shardproof.workstore.Ref;
 import shardproof.workstore.Scratch;

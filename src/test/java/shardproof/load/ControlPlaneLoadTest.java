@@ -21,7 +21,7 @@ import shardproof.manifest.Span;
 import shardproof.store.PathRange;
 import shardproof.task.ListingResult;
 import shardproof.task.ListingTask;
-import shardproof.worker.TaskContext;
+import shardproof.worker.runtime.TaskContext;
 
 @Tag("slow")
 class ControlPlaneLoadTest {

@@ -35,8 +35,8 @@ import shardproof.task.Result;
 import shardproof.task.ScanTask;
 import shardproof.task.ScratchTask;
 import shardproof.task.Task;
-import shardproof.worker.ProgressCounters;
 import shardproof.worker.Worker;
+import shardproof.worker.runtime.ProgressCounters;
 
 /** Real workers, each with its own TLS connections, whose tasks sleep for their {@link Costs} and then give {@link Answers}. */
 final class Fleet implements AutoCloseable {

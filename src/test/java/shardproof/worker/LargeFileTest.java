@@ -47,6 +47,10 @@ import shardproof.task.JobContext;
 import shardproof.task.Result;
 import shardproof.task.ScanResult;
 import shardproof.task.ScanTask;
+import shardproof.worker.listing.FileLists;
+import shardproof.worker.read.BlockHashes;
+import shardproof.worker.runtime.TaskContext;
+import shardproof.worker.scan.ScanPages;
 
 /** The scan of a local file that is too large for a task's memory. */
 class LargeFileTest {

@@ -53,6 +53,10 @@ import shardproof.task.Result;
 import shardproof.task.ScanResult;
 import shardproof.task.ScanTask;
 import shardproof.task.Task;
+import shardproof.worker.listing.FileLists;
+import shardproof.worker.runtime.DiskCopy;
+import shardproof.worker.runtime.TaskContext;
+import shardproof.worker.runtime.WorkerDiskException;
 import shardproof.workstore.MemoryStore;
 
 /** What a worker holds stays within its budgets. */

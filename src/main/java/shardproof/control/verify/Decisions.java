@@ -12,7 +12,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import shardproof.common.Json;
-import shardproof.control.release.Statements;
+import shardproof.control.custody.release.Statements;
 import shardproof.control.scans.ScanStage;
 import shardproof.control.tasks.Session;
 import shardproof.ledger.Command;

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
-import shardproof.control.audit.AuditStage;
+import shardproof.control.custody.audit.AuditStage;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.LiveArchive;
 import shardproof.control.listing.OtherJobs;

@@ -44,7 +44,7 @@ import shardproof.row.Values;
 import shardproof.rules.DatabaseRule;
 import shardproof.scan.RowScanner;
 import shardproof.task.DatabaseResult;
-import shardproof.worker.SliceScan;
+import shardproof.worker.database.SliceScan;
 
 /** Gives each test an empty database, in which {@code reader} may read every table, and slices of four rows. */
 @Tag("slow")

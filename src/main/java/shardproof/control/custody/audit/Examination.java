@@ -1,0 +1,180 @@
+package shardproof.control.custody.audit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Refusal;
+import shardproof.control.custody.erase.TenantAudit;
+import shardproof.control.custody.proof.ArchiveProofs;
+import shardproof.control.custody.proof.ExpiryDates;
+import shardproof.control.custody.proof.ScannedArchive;
+import shardproof.control.custody.proof.UndoubtedHeirs;
+import shardproof.control.custody.release.ArchiveExpiry;
+import shardproof.control.custody.release.FormerActs;
+import shardproof.control.custody.release.ServedSources;
+import shardproof.control.listing.LiveArchive;
+import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.TaskFailedException;
+import shardproof.control.scans.ScanStage;
+import shardproof.job.FileRole;
+import shardproof.rules.Judge;
+import shardproof.rules.ReleaseRule;
+import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.DoubtfulAct;
+import shardproof.rules.custody.OwedRows;
+import shardproof.rules.custody.Proofs;
+import shardproof.task.Result;
+
+/** What one round's archive has shown of the audited shards: their owed rows, and whether those will last. */
+final class Examination {
+    private final ScanStage sides;
+    private final ArchiveProofs proofs;
+    private final Map<Integer, ArchiveProofs.Found> found;
+    private final Map<Integer, ReleaseRule.Expiring> expiring = new HashMap<>();
+    private final Map<Integer, Refusal> aliases = new HashMap<>();
+    private List<DoubtfulAct> doubtful = List.of();
+    private @Nullable String untold;
+    private TenantAudit tenants = TenantAudit.NONE;
+
+    private Examination(ScanStage sides, ArchiveProofs proofs, Map<Integer, ArchiveProofs.Found> found) {
+        this.sides = sides;
+        this.proofs = proofs;
+        this.found = found;
+    }
+
+    /**
+     * Examines shards that have open obligations.
+     *
+     * @param mayRepeat whether a file that changes before the store is asked about it fails this, so that another round
+     *     asks again. Otherwise the store counts as one that does not tell.
+     */
+    static CompletableFuture<Examination> of(
+            ScanStage sides, ArchiveProofs proofs, List<Integer> shards, ArchiveExpiry store, boolean mayRepeat) {
+        if (!sides.coverage(proofs.archive()).isComplete(0)) {
+            throw new TaskFailedException(Result.Refused.of(Judge.NOT_COVERED));
+        }
+        return proofs.search(shards).thenCompose(found -> {
+            var examined = new Examination(sides, proofs, found);
+            return examined.askExpiry(store, mayRepeat)
+                    .thenCompose(asked -> examined.findAliases())
+                    .thenCompose(asked -> TenantAudit.of(
+                            ScannedArchive.of(sides, proofs.archive()),
+                            found.values().stream()
+                                    .map(ArchiveProofs.Found::rows)
+                                    .toList()))
+                    .thenAccept(counted -> examined.tenants = counted)
+                    .thenCompose(
+                            done -> sides.failures().watch(FormerActs.doubtful(sides.session(), examined.custody())))
+                    .thenCompose(examined::keepUnanswered)
+                    .thenApply(done -> examined);
+        });
+    }
+
+    /** The obligations as they were when the round began. */
+    Custody custody() {
+        return sides.listing().state().custody();
+    }
+
+    TenantAudit tenants() {
+        return tenants;
+    }
+
+    OwedRows rows(int shard) {
+        return requireNonNull(found.get(shard)).rows();
+    }
+
+    ReleaseRule.@Nullable Expiring expiring(int shard) {
+        return expiring.get(shard);
+    }
+
+    /** Why the shard's files are unfit to keep, although their rows could be compared. */
+    @Nullable
+    Refusal objection(int shard) {
+        if (aliases.containsKey(shard)) {
+            return aliases.get(shard);
+        }
+        List<Refusal> all = Stream.concat(
+                        Stream.ofNullable(sides.listing().refusals().get(FileRole.ARCHIVE)),
+                        proofs.archive().readBack(shard).stream())
+                .toList();
+        return all.isEmpty() ? null : Judge.summary(all);
+    }
+
+    /** Why the shard may owe more than its records say. */
+    @Nullable
+    Refusal doubt(int shard) {
+        return doubtful.stream()
+                .filter(act -> act.concerns(shard))
+                .map(DoubtfulAct::refusal)
+                .findFirst()
+                .orElse(null);
+    }
+
+    Stream<String> warnings() {
+        return Stream.ofNullable(untold)
+                .map(cause -> "The audit could not find out whether the archive will expire: " + cause);
+    }
+
+    /** What the ledger learns if this is the job's own archive. An audit moves no home. */
+    Proofs learnt() {
+        return Proofs.all(
+                        found.values().stream().map(ArchiveProofs.Found::proofs).toList())
+                .withoutHomes();
+    }
+
+    private CompletableFuture<Void> keepUnanswered(List<DoubtfulAct> all) {
+        List<DoubtfulAct> acts = all.stream()
+                .map(act -> act.of(owed -> found.containsKey(owed.shard())))
+                .toList();
+        return new UndoubtedHeirs(sides.session(), custody())
+                .unproved(acts.stream().filter(DoubtfulAct::isOfVerdicts).toList(), sides, proofs.archive())
+                .thenAccept(unproved -> doubtful = acts.stream()
+                        .map(act -> act.of(owed -> !act.isOfVerdicts() || unproved.contains(owed.id())))
+                        .toList());
+    }
+
+    private CompletableFuture<?> askExpiry(ArchiveExpiry store, boolean mayRepeat) {
+        SetMultimap<ScanStage.ArchiveNode, Integer> byNode = LinkedHashMultimap.create();
+        found.forEach((shard, own) -> own.nodes().forEach(node -> byNode.put(node, shard)));
+        return Futures.each(
+                byNode.keySet(),
+                node -> store.askAlone(node.sha256(), node.pages(), List.copyOf(byNode.get(node)))
+                        .thenAccept(dates -> {
+                            dates.first().forEach(this::keepFirst);
+                            dates.untold().forEach(trouble -> noteSilence(trouble, mayRepeat));
+                        }));
+    }
+
+    private CompletableFuture<Void> findAliases() {
+        return sides.failures()
+                .watch(new ServedSources(sides.session(), sides.listing().state())
+                        .find(Maps.transformValues(
+                                found,
+                                own -> own.nodes().stream()
+                                        .map(ScanStage.ArchiveNode::sha256)
+                                        .toList())))
+                .thenAccept(aliases::putAll);
+    }
+
+    private void keepFirst(int shard, ReleaseRule.Expiring file) {
+        expiring.merge(shard, file, BinaryOperator.minBy(Comparator.comparing(ReleaseRule.Expiring::day)));
+    }
+
+    private void noteSilence(Result.Trouble trouble, boolean mayRepeat) {
+        if (trouble instanceof Result.Refused refused
+                && (refused.found() != null || (mayRepeat && LiveArchive.fileVanished(refused)))) {
+            throw new TaskFailedException(refused);
+        }
+        untold = ExpiryDates.describe(trouble);
+    }
+}

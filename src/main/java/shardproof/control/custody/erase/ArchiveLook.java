@@ -1,0 +1,57 @@
+package shardproof.control.custody.erase;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
+import shardproof.control.custody.proof.ScannedArchive;
+import shardproof.control.custody.release.ArchiveFolder;
+import shardproof.control.listing.ChangeDetector;
+import shardproof.control.listing.Housekeeping;
+import shardproof.control.runtime.TaskFailedException;
+import shardproof.control.scans.ListingSnapshot;
+import shardproof.control.tasks.Session;
+import shardproof.job.FileRole;
+import shardproof.task.Result;
+
+/**
+ * Lists and scans a job's archive for an act. A listing is not atomic, so during a compaction it can miss rows, or meet them twice.
+ * Nothing is therefore recorded that a second look does not bear out.
+ */
+record ArchiveLook(Session session, ChangeDetector detector, Housekeeping housekeeping, String caller) {
+    /** Reads only the files that have changed. Results that it does not use are kept only for others than the {@code owners}. */
+    CompletableFuture<ScannedArchive> scan(ListingSnapshot listing, List<Integer> owners) {
+        return housekeeping
+                .plan(listing, owners)
+                .thenCompose(planned -> ArchiveFolder.require(session, listing))
+                .thenCompose(there -> ScannedArchive.of(session, listing));
+    }
+
+    CompletableFuture<ListingSnapshot> list() {
+        return detector.listAndRecord(List.of(FileRole.ARCHIVE), new ChangeDetector.Scope(false, true), caller);
+    }
+
+    /** What {@code step} makes of a second look, or {@code unchanged} if that shows the same files. A table's snapshot needs none. */
+    <T> CompletableFuture<T> again(
+            ScannedArchive first, T unchanged, Function<ScannedArchive, CompletableFuture<T>> step) {
+        ListingSnapshot before = first.sides().listing();
+        return before.tableSnapshot() != null
+                ? completedFuture(unchanged)
+                : list().thenCompose(now -> now.digest(FileRole.ARCHIVE).equals(before.digest(FileRole.ARCHIVE))
+                        ? completedFuture(unchanged)
+                        : scan(now, List.of(FileRole.ARCHIVE)).thenCompose(second -> second.watch(step.apply(second))));
+    }
+
+    /** Fails, so that the act starts again, if the files have changed and do not pass the test. */
+    CompletableFuture<Void> confirm(ScannedArchive first, Function<ScannedArchive, CompletableFuture<Boolean>> test) {
+        return again(first, true, test).thenAccept(confirmed -> {
+            if (!confirmed) {
+                throw new TaskFailedException(Result.Refused.of(
+                        new Refusal(Code.FILE_CHANGED, "the archive has changed while it was listed")));
+            }
+        });
+    }
+}

@@ -1,0 +1,124 @@
+package shardproof.control.custody.erase;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import shardproof.api.Request;
+import shardproof.common.BadInputException;
+import shardproof.job.Job;
+import shardproof.job.Selector;
+import shardproof.ledger.JobState;
+import shardproof.ledger.Ledger;
+import shardproof.row.Column;
+import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Home;
+import shardproof.rules.custody.MoveRule;
+import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.Scopes;
+
+/**
+ * The jobs of one erasure: those that the operator has named, and those that read only files of these. No likeness adds a job. It
+ * only makes the operator name them.
+ *
+ * @param all the announcing job first
+ * @param similar the names of other jobs that may have parts of the same table
+ */
+record ErasureJobs(List<JobState> all, List<String> similar, Selector selector) {
+    static ErasureJobs of(Ledger ledger, Request.Erase request, String salt) {
+        JobState own = ledger.state(request.job().name());
+        List<JobState> others = ledger.others(own.job().name());
+        List<JobState> named = Stream.concat(
+                        Stream.of(own),
+                        others.stream()
+                                .filter(other ->
+                                        request.jobs().contains(other.job().name())))
+                .toList();
+        request.jobs().stream()
+                .filter(name -> !namesOf(named).contains(name))
+                .findFirst()
+                .ifPresent(name -> {
+                    throw new BadInputException("--jobs takes the names of verified jobs, and none is called "
+                            + Ascii.truncate(name, 80, "..."));
+                });
+        Selector selector = Selector.of(requireNonNull(request.selection()), own.job(), salt)
+                .among(
+                        namesOf(named),
+                        namesOf(others.stream()
+                                .filter(other -> !homeOf(own).isApartFrom(homeOf(other)))
+                                .toList()));
+        List<JobState> all = new ArrayList<>(named);
+        List<JobState> similar = new ArrayList<>();
+        for (JobState other : others) {
+
+            if (request.jobs().contains(other.job().name())
+                    || MoveRule.isVacated(other.job(), other.custody(), ledger.custodies())) {
+                continue;
+            }
+            JobState host = named.stream()
+                    .filter(each -> homeOf(each).covers(homeOf(other)))
+                    .findFirst()
+                    .orElse(null);
+            if (host == null || !selector.appliesTo(other.job())) {
+                if (host != null || mayBeOneTable(own, other)) {
+                    similar.add(other);
+                }
+            } else if (!other.custody().open().isEmpty() || !readAlike(selector, host, other)) {
+                all.add(other);
+            }
+        }
+        return new ErasureJobs(
+                all,
+                namesOf(similar),
+                selector.withByRange(all.stream()
+                        .anyMatch(one -> Stream.concat(all.stream(), similar.stream())
+                                .anyMatch(other -> !homeOf(one).isApartFrom(homeOf(other))
+                                        && !(selector.appliesTo(other.job()) && readAlike(selector, one, other))))));
+    }
+
+    List<String> names() {
+        return namesOf(all);
+    }
+
+    /** An obligation of a named job that a release has moved into an archive which none of the jobs reads. */
+    Optional<Obligation> missed(List<Custody> custodies) {
+        return all.stream()
+                .filter(job -> selector.named().contains(job.job().name()))
+                .flatMap(job -> job.custody().open().reversed().stream().filter(MoveRule.hasLeft(job.job(), custodies)))
+                .filter(owed -> all.stream().noneMatch(host -> homeOf(host).holds(owed.home())))
+                .findFirst();
+    }
+
+    /** Whether the announcing job can select the rows of another, should that one be unable to read them. */
+    boolean firstReadsFor(JobState other) {
+        return homeOf(all.getFirst()).covers(homeOf(other)) && readAlike(selector, all.getFirst(), other);
+    }
+
+    private static boolean readAlike(Selector selector, JobState one, JobState other) {
+        return selector.in(one.job()).equals(selector.in(other.job()));
+    }
+
+    private static boolean mayBeOneTable(JobState one, JobState other) {
+        Job own = one.job();
+        Job theirs = other.job();
+        List<String> ownColumns = Column.names(own.columns());
+        List<String> theirColumns = Column.names(theirs.columns());
+        return !homeOf(one).isApartFrom(homeOf(other))
+                || (own.key().equals(theirs.key())
+                        && Scopes.haveDisjointRanges(own, theirs.range(), theirs.columns())
+                        && (homeOf(one).hasFolderOf(homeOf(other))
+                                || ownColumns.containsAll(theirColumns)
+                                || theirColumns.containsAll(ownColumns)));
+    }
+
+    private static Home homeOf(JobState job) {
+        return job.home(null);
+    }
+
+    private static List<String> namesOf(List<JobState> jobs) {
+        return jobs.stream().map(each -> each.job().name()).toList();
+    }
+}

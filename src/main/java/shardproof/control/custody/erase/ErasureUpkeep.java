@@ -1,0 +1,226 @@
+package shardproof.control.custody.erase;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import shardproof.control.custody.proof.ErasedRows;
+import shardproof.control.custody.proof.ScannedArchive;
+import shardproof.control.listing.ChangeDetector;
+import shardproof.control.listing.Housekeeping;
+import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.TaskFailures;
+import shardproof.control.scans.ListingSnapshot;
+import shardproof.control.tasks.Session;
+import shardproof.job.FileRole;
+import shardproof.ledger.ErasureCommand;
+import shardproof.ledger.JobState;
+import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Erasure;
+import shardproof.rules.custody.Home;
+import shardproof.rules.custody.MoveRule;
+import shardproof.rules.custody.OpenErasures;
+import shardproof.rules.custody.OutdatingRule;
+import shardproof.rules.custody.Provable;
+import shardproof.task.SelectedSums;
+
+/** Gives new records their tallies and remainders, and closes the erasures that have been carried out. */
+public final class ErasureUpkeep {
+    private final ScannedArchive scanned;
+    private final ArchiveLook look;
+    private final ErasedRows rows;
+
+    ErasureUpkeep(ScannedArchive scanned, ArchiveLook look) {
+        this.scanned = scanned;
+        this.look = look;
+        rows = scanned.search();
+    }
+
+    /** For the end of a run. Whatever goes wrong is left to the next one. */
+    public static CompletableFuture<?> after(
+            Session session,
+            ChangeDetector detector,
+            ListingSnapshot listing,
+            Housekeeping housekeeping,
+            String caller) {
+        var look = new ArchiveLook(session, detector, housekeeping, caller);
+        JobState job = session.state();
+        List<Provable> topUps = TopUpTallies.uncounted(job);
+        CompletableFuture<?> upkeep = job.temporary() || (topUps.isEmpty() && !session.ledger.hasOpenErasures())
+                ? Futures.done()
+                : TaskFailures.succeeds(look.scan(listing, List.of(FileRole.ARCHIVE))
+                        .thenCompose(scanned -> scanned.watch(TopUpTallies.count(scanned, topUps)
+                                .thenCompose(counted ->
+                                        topUps.isEmpty() ? completedFuture(scanned) : scanned.withAllErasures())
+                                .thenCompose(now -> new ErasureUpkeep(now, look).run()))));
+        return job.restored() && !job.temporary()
+                ? upkeep.thenCompose(done -> new ForgottenSelectors(session).deleteOverdue())
+                : upkeep;
+    }
+
+    CompletableFuture<Void> run() {
+        if (scanned.open().all().isEmpty()) {
+            return Futures.done();
+        }
+        var log = new ErasureLog(scanned.session());
+        return find().thenCompose(found -> rows.pending()
+                .thenCompose(pending -> record(rows.made(), log)
+                        .thenCompose(recorded -> new MissingTallies(scanned).count(found, pending))
+                        .thenCompose(counted -> confirmed(finished(found, pending)))
+                        .thenCompose(finished -> Futures.each(seenWhole(found), job -> note(job, found, finished))
+                                .thenCompose(notes -> log.finish(notes, finished)))));
+    }
+
+    /** The job of their new home answers for the obligations that a release has moved. */
+    private CompletableFuture<ErasedRows.Found> find() {
+        return rows.find(scanned.open().custody().open().stream()
+                .filter(MoveRule.hasLeft(
+                                scanned.job().job(), scanned.session().ledger.custodies())
+                        .negate())
+                .toList());
+    }
+
+    /** By open erasure, whether it has been carried out. */
+    private Map<String, Boolean> finished(ErasedRows.Found found, SelectedSums pending) {
+        Map<String, Boolean> finished = new TreeMap<>();
+        scanned.open()
+                .all()
+                .forEach(each -> finished.put(each.id(), isAllThere(each, found) && isDone(each, found, pending)));
+        return finished;
+    }
+
+    private CompletableFuture<Map<String, Boolean>> confirmed(Map<String, Boolean> finished) {
+        return !finished.containsValue(true)
+                ? completedFuture(finished)
+                : look.again(scanned, finished, second -> {
+                    var upkeep = new ErasureUpkeep(second, look);
+                    return upkeep.find()
+                            .thenCombine(upkeep.rows.pending(), upkeep::finished)
+                            .thenApply(now -> Maps.toMap(
+                                    finished.keySet(),
+                                    id -> finished.getOrDefault(id, false) && now.getOrDefault(id, false)));
+                });
+    }
+
+    /** The records of another job are looked for only once an erasure is done. */
+    private CompletableFuture<ErasureCommand.FinishErasures> note(
+            String job, ErasedRows.Found own, Map<String, Boolean> finished) {
+        Custody custody = scanned.session().ledger.state(job).custody();
+        Set<String> done = Maps.filterEntries(
+                        finished, each -> each.getValue() && custody.erasure(each.getKey()) != null)
+                .keySet();
+        return (done.isEmpty() || job.equals(scanned.job().job().name())
+                        ? completedFuture(own)
+                        : scanned.search(custody).find(custody.open()))
+                .thenApply(found -> {
+                    List<Provable> records = Lists.transform(found.records(), ErasedRows.Picked::record);
+                    // The scanning job may be unable to select the rows that such a record still has.
+                    Set<String> gone = Sets.filter(done, id -> lacksItsRows(OpenErasures.of(custody), found, id));
+                    return new ErasureCommand.FinishErasures(
+                            List.of(job),
+                            Maps.toMap(finished.keySet(), gone::contains),
+                            Maps.toMap(gone, id -> OutdatingRule.byErasure(custody, id, records)));
+                });
+    }
+
+    private CompletableFuture<?> record(List<ErasedRows.Made> made, ErasureLog log) {
+        if (made.isEmpty()) {
+            return Futures.done();
+        }
+        var command = new ErasureCommand.Subtract(
+                scanned.fence(),
+                null,
+                null,
+                List.of(),
+                Lists.transform(made, ErasedRows.Made::remainder),
+                Set.of(),
+                Set.of(),
+                Set.of(),
+                scanned.session().environment.stamp(look.caller()));
+        return new Tallies(scanned)
+                .ofRemainders(scanned.open().custody(), made)
+                .thenCompose(tallies -> log.subtract(command, tallies));
+    }
+
+    /** The scanned job, and those that cannot or need not look: their rows were moved into its archive, or they owe none and read it alike. */
+    private List<String> seenWhole(ErasedRows.Found found) {
+        // Only rows show that the archive at this path is still the one that the jobs shared.
+        boolean proved = found.hasRows() || scanned.open().custody().erasures().isEmpty();
+        JobState own = scanned.job();
+        Home here = own.home(null);
+        Stream<JobState> others = scanned.session().ledger.others(own.job().name()).stream()
+                .filter(other -> other.custody().open().isEmpty()
+                        ? here.covers(other.home(null))
+                                && own.job().columns().containsAll(other.job().columns())
+                                && here.settings()
+                                        .ofReading()
+                                        .equals(other.job().archiveSettings().ofReading())
+                                && (own.job().range() == null
+                                        || own.job().range().equals(other.job().range()))
+                        : proved
+                                && !here.hasFolderOf(other.home(null))
+                                && other.custody().open().stream().allMatch(owed -> here.holds(owed.home())));
+        return Stream.concat(Stream.of(own), others)
+                .map(each -> each.job().name())
+                .toList();
+    }
+
+    /** The job that announced an erasure may have finished it, be forgotten, or be absent after the restore of another's bundle. */
+    private boolean answersFor(Erasure erasure) {
+        JobState announcer = scanned.session().ledger.find(erasure.job());
+        return erasure.job().equals(scanned.job().job().name())
+                || announcer == null
+                || announcer.custody().erasures().stream()
+                        .noneMatch(each -> each.id().equals(erasure.id()) && !each.finished());
+    }
+
+    /** Selected rows that are missing together with others may only be unmounted. No digest would show that of rows which nobody owes. */
+    private boolean isAllThere(Erasure erasure, ErasedRows.Found found) {
+        ListingSnapshot listing = scanned.sides().listing();
+        return found.unproved().isEmpty()
+                && !listing.refusals().containsKey(FileRole.ARCHIVE)
+                && !(erasure.needsSelector()
+                        && erasure.job().equals(scanned.job().job().name())
+                        && listing.chunks().get(FileRole.ARCHIVE).isEmpty());
+    }
+
+    /** Where the selector is lost, only the digests can show that the rows are gone. */
+    private boolean isDone(Erasure erasure, ErasedRows.Found found, SelectedSums pending) {
+        OpenErasures open = scanned.open();
+        String id = erasure.id();
+
+        boolean gone = pending.lost().contains(id)
+                ? !erasure.needsSelector()
+                        && answersFor(erasure)
+                        && pending.left().isEmpty()
+                        && (erasure.checkByte() == null || showsEveryRow(open, found, id))
+                : !pending.left().containsKey(id);
+        boolean awaitsRows =
+                !found.unproved().isEmpty() && erasure.waitsFor().stream().anyMatch(open.custody()::hasWithdrawn);
+        return gone && !awaitsRows && lacksItsRows(open, found, id);
+    }
+
+    /** A pick of some files or keys may just have left the selected rows out, and a top-up may have them among its later rows. */
+    private static boolean showsEveryRow(OpenErasures open, ErasedRows.Found found, String id) {
+        return Multimaps.index(found.records(), each -> each.record().shard()).asMap().entrySet().stream()
+                .filter(shard -> open.concerns(id, shard.getKey()))
+                .allMatch(shard -> shard.getValue().stream()
+                        .anyMatch(each -> each.pick().takesAll()
+                                && open.isLeftBy(each.record(), id)
+                                && !open.hasGainedRowsSince(each.record(), id)));
+    }
+
+    /** Whether no record from before the erasure was found, and none is missing. */
+    private static boolean lacksItsRows(OpenErasures open, ErasedRows.Found found, String id) {
+        return found.records().stream().noneMatch(each -> open.precedes(each.record(), id))
+                && open.custody().lineage(found.unproved()).stream().noneMatch(each -> open.precedes(each, id));
+    }
+}

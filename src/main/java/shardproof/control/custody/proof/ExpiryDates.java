@@ -1,0 +1,108 @@
+package shardproof.control.custody.proof;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.ContiguousSet;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
+import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.TaskFailedException;
+import shardproof.control.schedule.WorkerChoice;
+import shardproof.control.tasks.Session;
+import shardproof.manifest.FileEntry;
+import shardproof.rules.ReleaseRule;
+import shardproof.task.ProbeResult;
+import shardproof.task.ProbeTask;
+import shardproof.task.Result;
+
+/**
+ * What a store has said of its plans to delete some files. A date counts even if other files got no answer.
+ *
+ * @param first for each shard that has one, the file that is known to expire first
+ * @param untold why nothing is known of some files
+ * @param absent a file that the store lists but no longer has, which is among {@code untold} too
+ */
+public record ExpiryDates(
+        Map<Integer, ReleaseRule.Expiring> first,
+        List<Result.Trouble> untold,
+        @Nullable String absent) {
+    /**
+     * Runs every part of a question, each on up to {@code times} workers: a replica behind the same name can have every file,
+     * and none of the rules. The earliest date counts.
+     */
+    public static CompletableFuture<ExpiryDates> ask(Session session, ProbeTask.Expiry question, int times) {
+        return Futures.each(
+                        ContiguousSet.closedOpen(0, question.parts()),
+                        part -> askInTurn(session, question.withPart(part), Set.of(), times))
+                .thenApply(ExpiryDates::all);
+    }
+
+    public static Refusal absence(String path) {
+        return new Refusal(Code.FILE_UNREADABLE, path + ": the store lists this file, but no longer has it");
+    }
+
+    public static String describe(Result.Trouble untold) {
+        return untold instanceof Result.Refused refused
+                ? refused.refusals().getFirst().reason()
+                : "the work store has lost a list of its files";
+    }
+
+    private static CompletableFuture<ExpiryDates> askInTurn(
+            Session session, ProbeTask.Expiry task, Set<String> asked, int times) {
+        WorkerChoice choice = WorkerChoice.avoiding(asked);
+        return session.tasks
+                .run(task, choice)
+                .thenCompose(found -> {
+                    ExpiryDates own = of(found, task.shards());
+                    Set<String> all = new HashSet<>(asked);
+                    return all.add(choice.finisher())
+                                    && all.size() < times
+                                    && session.scheduler.hasWorkerBesides(session.job.name(), all)
+                            ? askInTurn(session, task, all, times).thenApply(next -> all(List.of(own, next)))
+                            : completedFuture(own);
+                })
+                .exceptionally(failure -> new ExpiryDates(Map.of(), List.of(TaskFailedException.of(failure)), null));
+    }
+
+    private static ExpiryDates of(ProbeResult.Expiries found, List<Integer> shards) {
+        Map<Integer, ReleaseRule.Expiring> first = new HashMap<>();
+        for (int shard : shards) {
+            Stream.of(shard, FileEntry.ANY_SHARD)
+                    .map(found.first()::get)
+                    .filter(Objects::nonNull)
+                    .min(Comparator.comparing(ProbeResult.Expiring::at))
+                    .ifPresent(file -> first.put(
+                            shard,
+                            new ReleaseRule.Expiring(file.path(), LocalDate.ofInstant(file.at(), ZoneOffset.UTC))));
+        }
+        Result.Trouble untold =
+                found.absent() != null ? Result.Refused.finding(absence(found.absent())) : found.untold();
+        return new ExpiryDates(first, Stream.ofNullable(untold).toList(), found.absent());
+    }
+
+    private static ExpiryDates all(List<ExpiryDates> parts) {
+        Map<Integer, ReleaseRule.Expiring> first = new HashMap<>();
+        parts.forEach(part -> part.first.forEach((shard, file) ->
+                first.merge(shard, file, BinaryOperator.minBy(Comparator.comparing(ReleaseRule.Expiring::day)))));
+        return new ExpiryDates(
+                first,
+                parts.stream().flatMap(part -> part.untold.stream()).toList(),
+                parts.stream()
+                        .flatMap(part -> Stream.ofNullable(part.absent))
+                        .findFirst()
+                        .orElse(null));
+    }
+}

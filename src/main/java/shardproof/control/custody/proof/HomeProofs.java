@@ -1,0 +1,276 @@
+package shardproof.control.custody.proof;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.BadInputException;
+import shardproof.control.runtime.Futures;
+import shardproof.control.tasks.Session;
+import shardproof.job.FileRole;
+import shardproof.job.Job;
+import shardproof.ledger.JobState;
+import shardproof.manifest.Node;
+import shardproof.manifest.Page;
+import shardproof.manifest.Span;
+import shardproof.reconcile.Verdict;
+import shardproof.rules.Decision;
+import shardproof.rules.PlaceRule;
+import shardproof.rules.Placing;
+import shardproof.rules.ShardState;
+import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Heir;
+import shardproof.rules.custody.Home;
+import shardproof.rules.custody.Lifetime;
+import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.OpenErasures;
+import shardproof.rules.custody.Provable;
+import shardproof.task.ManifestTask;
+import shardproof.task.ProofTask;
+
+/**
+ * Proves any job's obligations against an archive as it is now. Each archive is listed afresh, and is read only if the
+ * files of the last proof have changed or a read has cast doubt on them.
+ */
+public final class HomeProofs {
+    /** No path in a folder comes after the folder's name with this added. */
+    private static final String LAST = Character.toString(Character.MAX_CODE_POINT);
+
+    private final Session session;
+    private final ProofTask.Without without;
+    private final Map<String, JobState> jobs = new HashMap<>();
+    private final List<Custody> custodies;
+
+    private final Map<String, List<Provable>> shortened;
+
+    /**
+     * Files that {@code without} names prove nothing.
+     *
+     * @param shortened see {@link UndoubtedHeirs#lineages}
+     */
+    public HomeProofs(Session session, ProofTask.Without without, Map<String, List<Provable>> shortened) {
+        this.shortened = shortened;
+        this.session = session;
+        this.without = without;
+        session.ledger.states().forEach(state -> jobs.put(state.job().name(), state));
+        custodies = session.ledger.custodies();
+    }
+
+    /**
+     * The obligations whose rows were found, by id.
+     *
+     * @param lasting those that a home keeps for as long as they are owed
+     * @param fleeting for the others, why it may not
+     */
+    public record AtHomes(Set<String> lasting, Map<String, String> fleeting) {
+        public static final AtHomes NONE = new AtHomes(Set.of(), Map.of());
+    }
+
+    /** Finds which obligations are proved at their homes, by themselves or by an heir at its own. */
+    public CompletableFuture<AtHomes> proved(Collection<Obligation> owed) {
+        Set<String> proved = new TreeSet<>();
+        Map<String, String> fleeting = new TreeMap<>();
+        return Futures.each(
+                        Multimaps.index(owed, Obligation::job).asMap().values(),
+                        ofJob -> prove(ofJob, proved, fleeting))
+                .thenApply(done -> new AtHomes(proved, Maps.filterKeys(fleeting, id -> !proved.contains(id))));
+    }
+
+    /** Takes one job's homes in turn, since a proof at one spares the look at the next. */
+    private CompletableFuture<Void> prove(
+            Collection<Obligation> owed, Set<String> proved, Map<String, String> fleeting) {
+        Map<Home, Map<Obligation, List<Provable>>> byHome = new LinkedHashMap<>();
+        for (Obligation obligation : owed) {
+            for (Provable record : atPresentHomes(obligation)) {
+                byHome.computeIfAbsent(pinned(record.home(), obligation), _ -> new LinkedHashMap<>())
+                        .computeIfAbsent(obligation, _ -> new ArrayList<>())
+                        .add(record);
+            }
+        }
+        return Futures.inTurn(List.copyOf(byHome.keySet()), home -> {
+            Map<Obligation, List<Provable>> open = new LinkedHashMap<>(Objects.requireNonNull(byHome.get(home)));
+            open.keySet().removeIf(obligation -> proved.contains(obligation.id()));
+            return search(home, open, true)
+                    .thenCompose(found -> doubts(home, found).thenAccept(doubts -> {
+                        fleeting.putAll(doubts);
+                        found.keySet().stream()
+                                .map(Obligation::id)
+                                .filter(id -> !doubts.containsKey(id))
+                                .forEach(proved::add);
+                    }));
+        });
+    }
+
+    /** A home without its node. One from before pins takes the place that its job has pinned for the same archive since. */
+    private Home pinned(Home home, Obligation owed) {
+        JobState owner = jobs.get(owed.job());
+        boolean same = owner != null && home.isArchiveOf(Home.of(owner.job(), null, null));
+        return same ? Objects.requireNonNull(owner).home(null) : home.withNode(null);
+    }
+
+    /** By id, why the files that gave these proofs may go while their rows are owed. */
+    private CompletableFuture<Map<String, String>> doubts(Home home, Map<Obligation, HomeExpiry.Held> found) {
+        return new HomeExpiry(session, home).doubts(found, obligation -> {
+            JobState owner = jobs.get(obligation.job());
+            return Lifetime.owed(obligation, owner == null ? null : owner.job(), custodies);
+        });
+    }
+
+    /**
+     * Looks for obligations in another archive than their home.
+     *
+     * @return the new home of each obligation that is proved there, and of each heir that stood in for one
+     */
+    public CompletableFuture<Map<String, Home>> provedAt(Home archive, Collection<Obligation> owed) {
+        Map<Obligation, List<Provable>> lineages = new LinkedHashMap<>();
+        owed.forEach(obligation -> lineages.put(obligation, lineage(obligation)));
+        Map<String, Home> homes = new TreeMap<>();
+        return search(archive, lineages, false)
+                .thenCompose(found -> Futures.each(
+                        found.entrySet(),
+                        each -> session.run(new ManifestTask.Seal(new Node(
+                                        Map.of(), each.getValue().proof().pages())))
+                                .thenAccept(node -> Stream.of(
+                                                each.getKey(),
+                                                each.getValue().proof().by())
+                                        .forEach(record -> homes.put(
+                                                record.id(),
+                                                archive.withNode(node.sha256())
+                                                        .succeeding(
+                                                                each.getKey().home()))))))
+                .thenApply(stored -> homes);
+    }
+
+    /** Records that share a layout are searched together. */
+    private CompletableFuture<Map<Obligation, HomeExpiry.Held>> search(
+            Home home, Map<Obligation, List<Provable>> lineages, boolean isTheirHome) {
+        if (without.folders().stream().anyMatch(home.folder()::startsWith)) {
+            return completedFuture(Map.of());
+        }
+        Map<List<?>, List<Obligation>> alike = new LinkedHashMap<>();
+        lineages.forEach((obligation, lineage) -> alike.computeIfAbsent(
+                        List.of(obligation.job(), lineage.getLast().terms()), _ -> new ArrayList<>())
+                .add(obligation));
+        ProofTask.Without here = excludedIn(home.folder());
+        Map<Obligation, HomeExpiry.Held> found = new LinkedHashMap<>();
+        return Futures.each(alike.values(), group -> {
+                    List<List<Provable>> records = group.stream()
+                            .map(obligation -> Objects.requireNonNull(lineages.get(obligation)))
+                            .toList();
+                    Job layout =
+                            layoutOf(home, group.getFirst(), records.getFirst().getLast());
+                    if (layout == null) {
+                        return Futures.done();
+                    }
+                    Set<String> doubted = new TreeSet<>();
+                    group.stream()
+                            .filter(obligation -> mayHaveRotted(obligation) || shortened.containsKey(obligation.id()))
+                            .flatMap(obligation -> lineage(obligation).stream())
+                            .forEach(record -> doubted.add(record.id()));
+                    boolean byVersions = isTheirHome
+                            && here.folders().isEmpty()
+                            && here.pages().isEmpty();
+                    Map<String, String> pin = home.place() == null ? Map.of() : Map.of(home.folder(), home.place());
+                    var files = new ListedFiles(session, layout, new PlaceRule(layout, pin).of(FileRole.ARCHIVE), here);
+                    var prover = new Prover(records, OpenErasures.of(custodyOf(group.getFirst()))).allowingUnbegun();
+                    return prover.byUnchangedFiles(files, record -> byVersions && !doubted.contains(record.id()))
+                            .thenCompose(done ->
+                                    prover.byReading(files, Prover.Picks.BOTH, new Readings(layout)::own, Map.of()))
+                            .thenRun(() -> group.forEach(obligation -> Stream.ofNullable(
+                                            prover.proofOf(Objects.requireNonNull(lineages.get(obligation))
+                                                    .getFirst()
+                                                    .id()))
+                                    .forEach(proof -> found.put(obligation, new HomeExpiry.Held(files, proof)))));
+                })
+                .thenApply(done -> found);
+    }
+
+    private ProofTask.Without excludedIn(String folder) {
+        Span all = new Span("", 0, folder, folder + LAST);
+        List<Page> pages = without.pages().stream()
+                .filter(page -> page.span().mayOverlap(all))
+                .toList();
+        return new ProofTask.Without(
+                without.folders().stream()
+                        .filter(each -> each.startsWith(folder))
+                        .toList(),
+                pages,
+                without.twins());
+    }
+
+    /** A job that has this archive knows all columns of its paths. Null if the record's own terms cannot read them. */
+    private @Nullable Job layoutOf(Home home, Obligation obligation, Provable record) {
+        return Stream.of(jobs.get(obligation.job()), session.state())
+                .filter(Objects::nonNull)
+                .map(JobState::job)
+                .filter(job -> job.archivePath().equals(home.path())
+                        && job.archiveSettings().equals(home.settings()))
+                .findFirst()
+                .orElseGet(() -> {
+                    try {
+                        Placing placing = record.terms().placing();
+                        return placing == null
+                                ? null
+                                : Readings.jobOf(record.terms(), placing, home.path(), home.settings());
+                    } catch (BadInputException e) {
+                        return null;
+                    }
+                });
+    }
+
+    /** Whether some read may have found other bytes under the versions that the last proof saw. */
+    private boolean mayHaveRotted(Obligation obligation) {
+        JobState owner = jobs.get(obligation.job());
+        if (obligation.state() != Obligation.State.PROVED || owner == null) {
+            return obligation.state() != Obligation.State.PROVED;
+        }
+        if (owner.doubt() != null || obligation.shard() >= owner.shards().size()) {
+            return owner.doubts() > 0;
+        }
+        ShardState state = owner.shard(obligation.shard());
+        Decision.Basis standing = state.standing();
+        boolean verifiedSince = state.verdict() == Verdict.VERIFIED
+                && Objects.requireNonNull(standing)
+                        .archiveNode()
+                        .equals(obligation.home().node());
+        return !verifiedSince && (owner.doubts() > 0 || state.verdict() == Verdict.MISMATCH);
+    }
+
+    /** A remainder or an earlier verdict names the archive in which it was made, which may be a copy that the job has left. */
+    private List<Provable> atPresentHomes(Obligation obligation) {
+        List<Provable> lineage = lineage(obligation);
+        return lineage.stream()
+                .map(record -> record instanceof Heir heir
+                                && !heir.home()
+                                        .folder()
+                                        .equals(obligation.home().folder())
+                        ? heir.with(obligation.home().withNode(null))
+                        : record)
+                .toList();
+    }
+
+    private List<Provable> lineage(Obligation obligation) {
+        return Objects.requireNonNullElseGet(
+                shortened.get(obligation.id()), () -> custodyOf(obligation).lineage(obligation));
+    }
+
+    private Custody custodyOf(Obligation obligation) {
+        return custodies.stream()
+                .filter(custody -> custody.find(obligation.id()) != null)
+                .findFirst()
+                .orElse(Custody.NONE);
+    }
+}

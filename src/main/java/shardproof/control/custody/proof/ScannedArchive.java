@@ -1,0 +1,116 @@
+package shardproof.control.custody.proof;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import shardproof.control.runtime.TaskFailedException;
+import shardproof.control.runtime.TaskFailures;
+import shardproof.control.scans.ListingSnapshot;
+import shardproof.control.scans.Meter;
+import shardproof.control.scans.ScanStage;
+import shardproof.control.tasks.ManifestInspector;
+import shardproof.control.tasks.Session;
+import shardproof.ledger.JobState;
+import shardproof.reconcile.Digest;
+import shardproof.rules.Judge;
+import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Heir;
+import shardproof.rules.custody.Home;
+import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.OpenErasures;
+import shardproof.task.Result;
+import shardproof.task.SelectedSums;
+
+/**
+ * A job's archive as one listing has found it, with the erasures that were open then.
+ *
+ * @param fence {@link Fence#obligations} from before {@code open} was read
+ */
+public record ScannedArchive(ScanStage sides, ScanStage.Archive archive, OpenErasures open, long fence) {
+    /** Reads only the files that no kept scan has. */
+    public static CompletableFuture<ScannedArchive> of(Session session, ListingSnapshot listing) {
+        return scan(session, listing).thenCompose(ScannedArchive::withAllErasures);
+    }
+
+    private static CompletableFuture<ScannedArchive> scan(Session session, ListingSnapshot listing) {
+        var sides = new ScanStage(session, listing, new TaskFailures(), new ManifestInspector(session), new Meter());
+        return forgettingLosses(sides, sides.archive()).thenApply(archive -> {
+            if (!sides.coverage(archive).isComplete(0)) {
+                throw new TaskFailedException(Result.Refused.of(Judge.NOT_COVERED));
+            }
+            return of(sides, archive);
+        });
+    }
+
+    /** What the open erasures leave of obligations that are about to be recorded on this listing, with these moves of homes. */
+    public static CompletableFuture<List<Heir>> remaindersOf(
+            Session session, ListingSnapshot listing, List<Obligation> added, Map<String, Home> moving) {
+        return !session.ledger.hasOpenErasures()
+                ? completedFuture(List.of())
+                : scan(session, listing).thenCompose(own -> own.reached(moving)).thenCompose(scanned -> {
+                    if (scanned.open.all().isEmpty()) {
+                        return completedFuture(List.of());
+                    }
+                    ErasedRows rows = scanned.search(scanned.open.custody().plus(added));
+                    return scanned.watch(rows.find(added))
+                            .thenApply(found -> Lists.transform(rows.made(), ErasedRows.Made::remainder));
+                });
+    }
+
+    /** For an archive that a round has scanned, with only the erasures that its job keeps. */
+    public static ScannedArchive of(ScanStage sides, ScanStage.Archive archive) {
+        Session session = sides.session();
+        long fence = session.ledger.fence().obligations();
+        return new ScannedArchive(sides, archive, session.ledger.openErasures(session.state()), fence);
+    }
+
+    /** With the erasures that are open now, and also those of other jobs that apply here. */
+    public CompletableFuture<ScannedArchive> withAllErasures() {
+        return reached(Map.of());
+    }
+
+    private CompletableFuture<ScannedArchive> reached(Map<String, Home> moving) {
+        ScannedArchive now = of(sides, archive);
+        return watch(new ErasureReach(sides, archive, moving).beside(now.open))
+                .thenApply(all -> new ScannedArchive(sides, archive, all, now.fence));
+    }
+
+    /** Fails as {@code step} does, but first drops the results whose objects it has missed, so that a new attempt makes them again. */
+    public <T> CompletableFuture<T> watch(CompletableFuture<T> step) {
+        return forgettingLosses(sides, step);
+    }
+
+    /** A search for the job's own records. */
+    public ErasedRows search() {
+        return search(open.custody());
+    }
+
+    /** A search for any job's records, under the same erasures. */
+    public ErasedRows search(Custody custody) {
+        return new ErasedRows(sides, archive, new OpenErasures(open.all(), custody));
+    }
+
+    public Session session() {
+        return sides.session();
+    }
+
+    public JobState job() {
+        return sides.listing().state();
+    }
+
+    /** The digest of all of a shard's rows, once the open erasures are carried out. */
+    public CompletableFuture<Digest> rowsOf(int shard, SelectedSums pending) {
+        return sides.compare(shard, ScanStage.Source.NONE, archive)
+                .thenApply(
+                        found -> found.archive().minus(pending.changeOf(shard).taken()));
+    }
+
+    private static <T> CompletableFuture<T> forgettingLosses(ScanStage sides, CompletableFuture<T> step) {
+        return step.exceptionallyCompose(failure -> sides.failures().anyLost()
+                ? sides.session().forgetObjects(sides.failures().lost).thenCompose(forgotten -> step)
+                : step);
+    }
+}

@@ -1,0 +1,296 @@
+package shardproof.control.custody.release;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import shardproof.api.Request;
+import shardproof.control.custody.proof.ScannedArchive;
+import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.Precedence;
+import shardproof.control.runtime.Stakes;
+import shardproof.control.runtime.TaskFailures;
+import shardproof.control.scans.ListingSnapshot;
+import shardproof.control.tasks.Session;
+import shardproof.job.Locations;
+import shardproof.ledger.Command;
+import shardproof.ledger.CustodyCommand;
+import shardproof.ledger.Fence;
+import shardproof.ledger.JobState;
+import shardproof.ledger.Outcome;
+import shardproof.log.Log;
+import shardproof.rules.ShardState;
+import shardproof.rules.custody.Act;
+import shardproof.rules.custody.ActRule;
+import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Heir;
+import shardproof.rules.custody.Home;
+import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.ProofRule;
+import shardproof.rules.custody.Proofs;
+
+/**
+ * Holds the candidates against every obligation in the ledger, and records an obligation for each that passes. Before that,
+ * it repeats each test whose {@link Premises} have changed. The ledger takes the record only if no obligation has arrived since.
+ */
+final class CustodyStep {
+    /** Compaction voids verdicts too, and may never pause. After so many repeats, nobody begins to look for more changes. */
+    private static final int REPEATS_BEFORE_LULL = 3;
+
+    private final Candidates candidates;
+    private final Session session;
+    private final Request.Check request;
+    private final TableNames tables;
+    private final HomeMoves moves;
+    private final LastCopyStep lastCopies;
+    private final LossStep losses;
+    private final StaleLists lists;
+    private final DatabaseStep databases;
+
+    private final Supplier<CompletableFuture<?>> archiveTests;
+    private final Precedence.Ticket ticket;
+
+    private final Map<Integer, Set<String>> tablesByShard = new HashMap<>();
+
+    private Premises tested = Premises.NONE;
+    private int outdated;
+
+    /** {@code archiveTests} hold the job's own archive against its store and its sources. */
+    CustodyStep(Candidates candidates, DatabaseStep databases, Supplier<CompletableFuture<?>> archiveTests) {
+        this.archiveTests = archiveTests;
+        this.databases = databases;
+        this.candidates = candidates;
+        session = candidates.session;
+        request = candidates.request;
+
+        ticket = session.precedence.ticket();
+        tables = new TableNames(session);
+        moves = new HomeMoves(candidates);
+        lastCopies = new LastCopyStep(candidates, moves);
+        losses = new LossStep(candidates, databases);
+        lists = new StaleLists(candidates, tables);
+    }
+
+    /** Finds the table names that the new obligations are to record. */
+    private CompletableFuture<?> nameTables() {
+        return Futures.each(
+                Sets.difference(candidates.shards(), tablesByShard.keySet()).immutableCopy(), shard -> {
+                    Set<String> known = candidates.before.custody().open(shard).stream()
+                            .filter(owed -> candidates.certificate(shard).equals(owed.certificate()))
+                            .flatMap(owed -> Stream.ofNullable(owed.tables()))
+                            .findFirst()
+                            .orElse(null);
+                    return candidates.objectIfFailed(
+                            List.of(shard),
+                            (known != null
+                                            ? completedFuture(known)
+                                            : tables.ofBothSides(candidates.basis(shard), session.job.archivePath()))
+                                    .thenAccept(names -> tablesByShard.put(shard, names)));
+                });
+    }
+
+    /** Runs the tests that are due. */
+    CompletableFuture<Void> inspect() {
+        if (candidates.shards().isEmpty()) {
+            return Futures.done();
+        }
+        Premises now = new Premises(session.ledger);
+        Premises.Due due = due(now);
+        tested = now;
+        Owing owing = new Owing(session.ledger);
+        List<Obligation> covering = owing.all().stream()
+                .filter(owed -> due.covers().contains(owed.id()))
+                .toList();
+        Map<Obligation, List<Home>> open = new LinkedHashMap<>(owing.open());
+        owing.all().stream().filter(Obligation::isBlank).forEach(blank -> open.put(blank, List.of(blank.home())));
+        Set<String> untested = Sets.union(due.records(), due.homes());
+        open.keySet().removeIf(owed -> !untested.contains(owed.id()));
+        moves.forget(due);
+        new OutdatedStep(candidates).inspect();
+        return CompletableFuture.allOf(
+                due.archive() ? archiveTests.get() : Futures.done(),
+                nameTables()
+                        .thenCompose(named -> candidates.objectIfFailed(
+                                candidates.shards(),
+                                new ClearedFileStep(candidates)
+                                        .inspect(covering)
+                                        .thenCompose(done -> lastCopies.inspect(owing, open)))));
+    }
+
+    /** Finds the obligations that a release of these shards moves. It may read the whole archive, so it comes before the listing. */
+    CompletableFuture<?> prepareMoves() {
+        return candidates.objectIfFailed(candidates.shards(), moves(candidates.shards()));
+    }
+
+    /**
+     * Records the obligations, one gate of this job at a time, since each would make the others' records stale.
+     *
+     * @param passing the claims that pass now; it throws if their caller gets no answer
+     */
+    CompletableFuture<Void> record(ListingSnapshot listing, Supplier<List<Request.Claim>> passing) {
+        return session.grants.take(() -> attempt(listing, passing)).whenComplete((_, _) -> ticket.end());
+    }
+
+    /** No permission is given that the ledger does not have, since every other job must respect it. */
+    boolean isRecorded(Request.Claim claim, JobState now) {
+        ShardState state = now.shard(claim.shard());
+        String certificate = requireNonNull(state.statement());
+        return now.custody().recorded(claim.shard(), kind(), certificate) != null
+                && !needsWaiver(claim.shard(), now.custody())
+                && (!request.release()
+                        || (state.receipt() != null
+                                && !Statements.isOutdated(
+                                        state.receipt(), claim.liveRows(), databases.table(claim.shard()))));
+    }
+
+    private CompletableFuture<Void> attempt(ListingSnapshot listing, Supplier<List<Request.Claim>> passing) {
+        Fence fence = session.ledger.fence();
+        return inspect().thenCompose(inspected -> {
+            if (isOutdated()) {
+                return repeat(listing, passing);
+            }
+            JobState now = session.state();
+            losses.inspect(now.custody(), listing);
+            List<Request.Claim> claims = passing.get();
+            Command.Stamp stamp = session.environment.stamp(candidates.caller);
+            List<CustodyCommand.Grant> grants = claims.stream()
+                    .filter(claim -> !isRecorded(claim, now))
+                    .map(claim -> grant(claim, now, stamp))
+                    .toList();
+            if (grants.isEmpty()) {
+                return claims.isEmpty() ? Futures.done() : requireNoRecovery();
+            }
+            List<Obligation> added = Lists.transform(grants, CustodyCommand.Grant::obligation);
+            List<Integer> shards = Lists.transform(added, Obligation::shard);
+            CompletableFuture<Map<String, Home>> moved = TaskFailures.ignore(moves(shards), Map.of());
+            CompletableFuture<List<String>> cautions = lists.inCopies(added);
+            CompletableFuture<List<Heir>> remainders =
+                    moved.thenCompose(homes -> ScannedArchive.remaindersOf(session, listing, added, homes));
+            return CompletableFuture.allOf(moved, cautions, remainders)
+                    .thenCompose(known -> lists.find(added))
+                    .thenCompose(voids -> requireNoRecovery().thenApply(current -> voids))
+                    .thenCompose(voids -> passing.get().equals(claims) && !isOutdated()
+                            ? session.attempt(new CustodyCommand.Owe(
+                                            session.job.name(),
+                                            grants,
+                                            fence,
+                                            stamp,
+                                            waiver(shards, stamp),
+                                            Proofs.ofHomes(moved.join())
+                                                    .and(Proofs.ofHeirs(sharedHeirs(added)))
+                                                    .and(Proofs.ofHeirs(remainders.join())),
+                                            voids,
+                                            cautions.join(),
+                                            lists.possibleCopies()))
+                                    .thenApply(outcome -> outcome.effect() != Outcome.Effect.UNMET
+                                            || fence.equals(session.ledger.fence()))
+                            : completedFuture(false))
+                    .thenCompose(settled -> settled ? Futures.done() : repeat(listing, passing));
+        });
+    }
+
+    /** A gate ends only with its caller, so it goes on even when its precedence has run out. */
+    private CompletableFuture<Void> repeat(ListingSnapshot listing, Supplier<List<Request.Claim>> passing) {
+        ticket.overtaken();
+        if (isOutdated() && ++outdated >= REPEATS_BEFORE_LULL) {
+            ticket.askForLull();
+        }
+        return attempt(listing, passing);
+    }
+
+    private boolean isOutdated() {
+        return !candidates.shards().isEmpty()
+                && due(new Premises(session.ledger)).any();
+    }
+
+    private Premises.Due due(Premises now) {
+        return now.dueSince(
+                tested,
+                Locations.topFolder(session.job.archivePath()),
+                id -> lastCopies.reliesOnHomeOf(id) || moves.reliesOnHomeOf(id));
+    }
+
+    /** Comes after every other fact, since a run or a gate can outlast a recovery, whose ledger would lack this record. */
+    private CompletableFuture<Void> requireNoRecovery() {
+        return session.environment.onLoop(Stakes.requireNoRecovery(session.log, Log.Stake.DELETION));
+    }
+
+    private List<Heir> sharedHeirs(List<Obligation> added) {
+        Custody custody = session.state().custody();
+        return added.stream()
+                .flatMap(owed -> ProofRule.releasesRepeatedBy(owed, custody).stream()
+                        .flatMap(earlier -> custody.heirsOf(earlier).stream())
+                        .map(heir -> heir.alsoOf(Set.of(owed.id()))))
+                .toList();
+    }
+
+    private CompletableFuture<Map<String, Home>> moves(Collection<Integer> shards) {
+        return request.release() ? moves.ofRelease(new Owing(session.ledger), shards) : completedFuture(Map.of());
+    }
+
+    private CustodyCommand.Grant grant(Request.Claim claim, JobState now, Command.Stamp stamp) {
+        int shard = claim.shard();
+        ShardState state = now.shard(shard);
+        Obligation owed =
+                now.obligation(session.environment.randomId(), kind(), shard, requireNonNull(tablesByShard.get(shard)));
+        if (!request.release()) {
+            return new CustodyCommand.Grant(owed, state.generation(), null, null);
+        }
+        return Statements.release(owed, state, claim.liveRows(), databases.table(shard), stamp);
+    }
+
+    /** Whether the caller gives a waiver, and those that are recorded for the shard do not name all that it puts at risk. */
+    private boolean needsWaiver(int shard, Custody custody) {
+        String certificate = candidates.certificate(shard);
+        return request.waive() != null
+                && !(custody.waivers().anyFor(certificate)
+                        && Stream.concat(
+                                        lastCopies.toName(shard),
+                                        losses.atRisk(List.of(shard)).stream().map(Obligation::id))
+                                .allMatch(custody.waivers().namedFor(certificate)));
+    }
+
+    private @Nullable Act waiver(List<Integer> shards, Command.Stamp stamp) {
+        Custody own = session.state().custody();
+        List<Integer> waived =
+                shards.stream().filter(shard -> needsWaiver(shard, own)).toList();
+        if (waived.isEmpty()) {
+            return null;
+        }
+        SetMultimap<Obligation, String> atRisk = lastCopies.atRisk(waived);
+        return ActRule.act(
+                new ActRule.Decree(
+                        session.environment.randomId(),
+                        Act.Type.WAIVE,
+                        session.job.name(),
+                        stamp.by(),
+                        stamp.at(),
+                        requireNonNull(request.waive())),
+                Sets.union(atRisk.keySet(), losses.atRisk(waived)),
+                Stream.concat(
+                                atRisk.values().stream(),
+                                waived.stream()
+                                        .flatMap(shard -> candidates.export(shard).settings().uncompared().stream()))
+                        .toList(),
+                Lists.transform(waived, candidates::certificate));
+    }
+
+    private Obligation.Kind kind() {
+        if (request.release()) {
+            return Obligation.Kind.RELEASE;
+        }
+        return request.certificateOnly() ? Obligation.Kind.CERTIFICATE : Obligation.Kind.CHECK;
+    }
+}

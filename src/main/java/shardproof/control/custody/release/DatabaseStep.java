@@ -1,0 +1,293 @@
+package shardproof.control.custody.release;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNullElseGet;
+
+import com.google.common.base.Ascii;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import shardproof.api.Request;
+import shardproof.certificate.ComparedTable;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
+import shardproof.control.database.LicensedRows;
+import shardproof.control.database.Licenses;
+import shardproof.control.database.TableRead;
+import shardproof.control.database.TableSurveys;
+import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.TaskFailedException;
+import shardproof.control.tasks.Session;
+import shardproof.input.database.DatabaseColumn;
+import shardproof.input.database.GuardSum;
+import shardproof.input.database.ReleasedSlices;
+import shardproof.input.database.ScriptOptions;
+import shardproof.input.database.ServerPosition;
+import shardproof.input.database.TableContent;
+import shardproof.job.Job;
+import shardproof.job.SourceDatabase;
+import shardproof.reconcile.Digest;
+import shardproof.rules.DatabaseRule;
+import shardproof.task.DatabaseResult;
+import shardproof.task.DatabaseTask;
+import shardproof.task.Result;
+import shardproof.workstore.EvidenceStore;
+
+/**
+ * Compares the content of each shard's table for a check or a release, and words what the receipt says of it. Each reads the
+ * table, a repeat too. No verdict rests on the database, so the caller's job file may name another than the kept job does.
+ */
+final class DatabaseStep {
+
+    private static final int MAX_POSITION_CHARACTERS = 2_000;
+
+    private final Candidates candidates;
+    private final Session session;
+    private final Request.Check request;
+    private final Patience patience;
+    private final TableSurveys surveys;
+    private final boolean afterLoss;
+    private final Map<Integer, ComparedTable> compared = new HashMap<>();
+    private final Map<Integer, CompletableFuture<Void>> reads = new HashMap<>();
+    private final Map<Integer, Digest> held = new HashMap<>();
+
+    DatabaseStep(Candidates candidates, Patience patience, TableSurveys surveys) {
+        this.surveys = surveys;
+        this.candidates = candidates;
+        this.patience = patience;
+        session = candidates.session;
+        request = candidates.request;
+        afterLoss = !LossStep.unproved(candidates.before.custody(), session.ledger.custodies())
+                .isEmpty();
+    }
+
+    /** Reads the tables of these shards, which nothing is known against so far. */
+    CompletableFuture<?> compare(List<Integer> shards) {
+        var evidence = new EvidenceStore(session.environment.store(), session.environment.workFolder());
+        patience.beforeGivingUp(this::leaveBehind);
+        return Futures.each(shards, shard -> {
+            SourceDatabase database = databaseOf(shard);
+            if (database == null) {
+                candidates.object(shard, request.sql() == null ? null : unnamed(shard));
+                return Futures.done();
+            }
+            CompletableFuture<Void> reading = session.offLoop(() -> Licenses.of(candidates.before, shard, evidence))
+                    .thenCompose(licensed -> request.certificateOnly()
+                            ? survey(shard, database, licensed.ruleFor(certified(shard)))
+                            : compare(shard, database, licensed));
+            reads.put(shard, reading);
+            return candidates.objectIfFailed(List.of(shard), reading);
+        });
+    }
+
+    /** Whether this shard's table could not be read, or has failed. That says nothing of any other shard. */
+    boolean hasFailed(int shard) {
+        CompletableFuture<Void> reading = reads.get(shard);
+        return reading != null && reading.isCompletedExceptionally();
+    }
+
+    /** Gives up the tables that are still unread, unless no other shard is left to go on with. */
+    private boolean leaveBehind(String cause) {
+        List<CompletableFuture<Void>> unread =
+                reads.values().stream().filter(reading -> !reading.isDone()).toList();
+        if (unread.isEmpty() || unread.size() == candidates.shards().size()) {
+            return false;
+        }
+        var outage = new TaskFailedException(Result.Refused.of(new Refusal(Code.STORE_UNAVAILABLE, cause)));
+        unread.forEach(reading -> reading.completeExceptionally(outage));
+        return true;
+    }
+
+    private void requireWanted(int shard) {
+        patience.require();
+        if (hasFailed(shard)) {
+            throw new CancellationException();
+        }
+    }
+
+    /** Whether this shard needs {@link #compare}. Every gate reads a table that is the source. */
+    boolean concerns(int shard) {
+        return isSource(shard) || (!request.certificateOnly() && (request.sql() != null || databaseOf(shard) != null));
+    }
+
+    /** Null unless the shard's table has passed for a release. */
+    @Nullable
+    ComparedTable table(int shard) {
+        return compared.get(shard);
+    }
+
+    /** The digest of the rows that this gate has found in the shard's table, which is empty if it has hashed none. */
+    Digest rowsOf(int shard) {
+        return held.getOrDefault(shard, Digest.EMPTY);
+    }
+
+    /** Drops the slices' results once the gate has its answer, so that the next release reads afresh. */
+    CompletableFuture<Void> forgetSlices() {
+        return reads.isEmpty() ? Futures.done() : TableRead.forgetSlices(session, reads.keySet());
+    }
+
+    /**
+     * The gate's listing then voids the verdict if a slice has changed. It takes released slices for gone, however the job
+     * now reads them, so those are held to their digests here.
+     */
+    private CompletableFuture<Void> survey(int shard, SourceDatabase database, DatabaseRule rule) {
+        return surveys.survey(readOf(shard, database, afterLoss || rule.begun()), _ -> {})
+                .thenAccept(found -> {
+                    note(shard, found);
+                    if (rule.begun() && found.content().rows() > 0) {
+                        candidates.object(shard, rule.refusal(found.count().rows(), found.content(), found.digests()));
+                    }
+                })
+                .exceptionally(failure -> {
+                    Refusal refusal = TableRead.refusalOf(failure);
+                    boolean dropped = refusal.code() == Code.SOURCE_ABSENT
+                            && candidates.before.shard(shard).sourceIsReleased();
+                    TableRead.require(dropped ? null : refusal);
+                    return null;
+                });
+    }
+
+    private void note(int shard, TableRead.Found found) {
+        held.put(shard, found.rows());
+    }
+
+    /** Only this command goes on with its slices, since a row may change before the next one begins. */
+    private TableRead readOf(int shard, SourceDatabase database, boolean hashed) {
+        String scope = "command " + requireNonNullElseGet(request.id(), session.environment::randomId);
+        return new TableRead(
+                session,
+                new DatabaseTask.CountTable(database, shard, request.sql()),
+                scope,
+                hashed,
+                () -> requireWanted(shard));
+    }
+
+    /** One read serves a table that is the source as its survey too. Beside an export, a wrong count spares the read. */
+    private CompletableFuture<TableRead.Found> read(int shard, SourceDatabase database, DatabaseRule rule) {
+        TableRead table = readOf(shard, database, true);
+        TableContent earlier = rule.repeated() == null ? null : rule.repeated().content();
+        return isSource(shard)
+                ? surveys.survey(table, this::requireCurrent)
+                : table.count(earlier).thenCompose(count -> {
+                    requireCurrent(count);
+                    TableRead.require(rule.countRefusal(count.selection().table(), count.rows()));
+                    return table.read(count, earlier);
+                });
+    }
+
+    private ReleasedSlices judge(TableRead.Found found, DatabaseRule rule, String reading) {
+        requireCurrent(found.count());
+        TableRead.require(rule.refusal(found.count().rows(), found.content(), found.digests()));
+        // A drop insists on every slice of its script, so it must not name those that have been deleted.
+        boolean drops = request.sql() != null && request.sql().action() == ScriptOptions.Action.DROP;
+        return drops
+                ? rule.released(found.content(), found.digests(), reading)
+                : licensed(found.content(), found.digests(), rule, reading);
+    }
+
+    /**
+     * A repeat licenses the earlier slices again, although it has not seen those that are gone. That holds only while the
+     * archive owes all their rows, and the job reads them as it did then.
+     */
+    private ReleasedSlices licensed(TableContent content, List<Digest> digests, DatabaseRule rule, String reading) {
+        return !afterLoss && rule.isUnchanged(content, reading)
+                ? requireNonNull(rule.repeated())
+                : rule.released(content, digests, reading);
+    }
+
+    private Digest certified(int shard) {
+        return candidates.basis(shard).source().exportedRows();
+    }
+
+    private void requireCurrent(DatabaseResult.TableCount count) {
+        TableRead.require(request.sql() == null ? count.unguarded() : null);
+    }
+
+    private boolean isSource(int shard) {
+        return session.job.sources().get(shard).readsDatabase();
+    }
+
+    private CompletableFuture<Void> compare(int shard, SourceDatabase database, Licenses licenses) {
+        LicensedRows last = licenses.lastOf(certified(shard));
+        DatabaseRule rule = licenses.ruleFor(certified(shard));
+        return read(shard, database, rule)
+                .thenCompose(found -> {
+                    note(shard, found);
+                    return save(shard, database, judge(found, rule, licenses.reading()), found, last);
+                })
+                .exceptionallyCompose(failure -> {
+                    if (last == null || !isDropped(failure, database, last.table())) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    var nothing = new TableContent(last.slices().content().selection(), List.of());
+                    return save(shard, database, licensed(nothing, List.of(), rule, licenses.reading()), null, last);
+                });
+    }
+
+    /** A repeat that asks for no script keeps the one that still fits. Nothing is {@code found} of a dropped table. */
+    private CompletableFuture<Void> save(
+            int shard,
+            SourceDatabase database,
+            ReleasedSlices slices,
+            TableRead.@Nullable Found found,
+            @Nullable LicensedRows last) {
+        if (!request.release()) {
+            return Futures.done();
+        }
+        ScriptOptions options = request.sql();
+        DatabaseResult.TableCount count = found == null ? null : found.count();
+        ComparedTable.Script kept =
+                last != null && last.slices().equals(slices) ? last.table().script() : null;
+        List<String> uncompared = slices.content().selection().table().columns().stream()
+                .map(DatabaseColumn::name)
+                .filter(session.job.settingsOf(shard).uncompared()::contains)
+                .toList();
+        return session.run(new DatabaseTask.SaveSlices(slices, options))
+                .thenApply(saved -> new ComparedTable(
+                        database.address().place(),
+                        database.table(),
+                        (options != null || kept != null) ? slices.content().rows() : count == null ? 0 : count.rows(),
+                        (count == null || kept != null) ? null : count.wholeTable(),
+                        uncompared,
+                        saved.slices(),
+                        options == null
+                                ? kept
+                                : new ComparedTable.Script(
+                                        options.action().toString(), options.allow(), requireNonNull(saved.script())),
+                        found == null ? requireNonNull(last).table().server() : describe(found)))
+                .thenAccept(table -> compared.put(shard, table));
+    }
+
+    private @Nullable SourceDatabase databaseOf(int shard) {
+        List<Job.Source> sources =
+                requireNonNullElse(request.job(), session.job).sources();
+        return shard < sources.size() ? sources.get(shard).database() : null;
+    }
+
+    private static boolean isDropped(Throwable failure, SourceDatabase database, ComparedTable released) {
+        return TaskFailedException.of(failure) instanceof Result.Refused refused
+                && refused.refusals().getFirst().code() == Code.SOURCE_ABSENT
+                && released.place().equals(database.address().place())
+                && released.table().equals(database.table());
+    }
+
+    private static ComparedTable.Server describe(TableRead.Found found) {
+        ServerPosition server = found.count().server();
+        return new ComparedTable.Server(
+                server.version(),
+                GuardSum.identifier(server, found.content().rows(), found.guardSum()),
+                server.readOnly(),
+                Ascii.truncate(server.logPosition(), MAX_POSITION_CHARACTERS, "..."));
+    }
+
+    private static Refusal unnamed(int shard) {
+        return new Refusal(
+                Code.DATABASE_UNSUPPORTED,
+                "a script needs the database of shard " + shard
+                        + ". Add source.database and source.table to the job file, and give it with --job.");
+    }
+}

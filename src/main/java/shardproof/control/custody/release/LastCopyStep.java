@@ -1,0 +1,251 @@
+package shardproof.control.custody.release;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Collections2;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import shardproof.common.Refusal;
+import shardproof.control.runtime.Futures;
+import shardproof.control.tasks.Session;
+import shardproof.job.Job;
+import shardproof.job.Locations;
+import shardproof.job.SourceTraits;
+import shardproof.rules.custody.Home;
+import shardproof.rules.custody.LastCopyRule;
+import shardproof.rules.custody.LastCopyRule.Owed;
+import shardproof.rules.custody.Lifetime;
+import shardproof.rules.custody.Obligation;
+import shardproof.task.CustodyResult;
+import shardproof.task.CustodyTask;
+
+/**
+ * Gathers the facts for the {@link LastCopyRule}, the cheapest first, and only while some obligation is still in
+ * question: the job's settings, the source's footers, and at last a proof at each home.
+ */
+final class LastCopyStep {
+    private static final int PAGES_PER_TASK = 16;
+
+    private final Candidates candidates;
+    private final Session session;
+    private final HomeMoves moves;
+    private final Map<CustodyTask.FindTraits, CompletableFuture<CustodyResult.Traits>> traits = new HashMap<>();
+
+    /** By id, why an obligation's rows may not last at its home. */
+    private final Map<String, String> fleeting = new HashMap<>();
+
+    private final Set<String> foundAtHome = new HashSet<>();
+
+    /** By shard, what a waiver puts at risk. */
+    private final ListMultimap<Integer, Risk> waived = ArrayListMultimap.create();
+
+    /** Obligations that the rule cannot tell apart. A job has thousands, so the rule is asked only about the first. */
+    private record Alike(Owed first, List<Obligation> all) {
+        Owed each(Obligation obligation) {
+            return new Owed(obligation, first.homes(), first.lifetime());
+        }
+    }
+
+    /**
+     * A shard, what is known of its source, and the obligations that this does not excuse.
+     *
+     * @param concerns passes over the obligations that a waiver names, and those of the shard's very verdict, whose rows the
+     *     gate itself sees in the archive
+     */
+    private record Question(int shard, Predicate<Obligation> concerns, LastCopyRule rule, List<Alike> open) {
+        Question knowing(LastCopyRule known) {
+            return new Question(
+                    shard,
+                    concerns,
+                    known,
+                    open.stream().filter(alike -> !known.excuses(alike.first())).toList());
+        }
+    }
+
+    /** Obligations that are not proved, and the columns that they could lose. */
+    private record Risk(List<Obligation> obligations, List<String> columns) {}
+
+    LastCopyStep(Candidates candidates, HomeMoves moves) {
+        this.candidates = candidates;
+        this.moves = moves;
+        session = candidates.session;
+    }
+
+    /** Holds each candidate's source against these obligations. */
+    CompletableFuture<?> inspect(Owing owing, Map<Obligation, List<Home>> obligations) {
+        obligations.keySet().forEach(owed -> foundAtHome.remove(owed.id()));
+        Map<Job.Source, List<Integer>> byExport = candidates.shards().stream()
+                .collect(Collectors.groupingBy(candidates::export, LinkedHashMap::new, Collectors.toList()));
+        List<Alike> alike = group(owing, obligations);
+        return Futures.each(byExport.entrySet(), export -> inspect(owing, alike, export.getKey(), export.getValue()));
+    }
+
+    /** The obligations that a waiver for these shards puts at risk, with the columns that they could lose. */
+    SetMultimap<Obligation, String> atRisk(Collection<Integer> shards) {
+        SetMultimap<Obligation, String> found = LinkedHashMultimap.create();
+        shards.stream()
+                .flatMap(shard -> waived.get(shard).stream())
+                .distinct()
+                .forEach(risk -> risk.obligations().forEach(owed -> found.putAll(owed, risk.columns())));
+        return found;
+    }
+
+    boolean reliesOnHomeOf(String id) {
+        return foundAtHome.contains(id);
+    }
+
+    /** The ids that a waiver for this shard has to name. */
+    Stream<String> toName(int shard) {
+        return waived.get(shard).stream()
+                .flatMap(risk -> risk.obligations().stream())
+                .map(Obligation::id);
+    }
+
+    private static List<Alike> group(Owing owing, Map<Obligation, List<Home>> obligations) {
+        Map<List<?>, Alike> groups = new LinkedHashMap<>();
+        obligations.forEach((owed, homes) -> {
+            List<Home> archives =
+                    homes.stream().map(home -> home.withNode(null)).distinct().toList();
+            Lifetime lifetime = owing.lifetime(owed);
+            groups.computeIfAbsent(
+                            List.of(owed.terms(), archives, lifetime, owed.isBlank()),
+                            _ -> new Alike(new Owed(owed, archives, lifetime), new ArrayList<>()))
+                    .all()
+                    .add(owed);
+        });
+        return List.copyOf(groups.values());
+    }
+
+    private CompletableFuture<Void> inspect(Owing owing, List<Alike> all, Job.Source export, List<Integer> shards) {
+        LastCopyRule rule = LastCopyRule.of(session.job, export.settings());
+        List<Alike> doubtful =
+                all.stream().filter(alike -> !rule.excuses(alike.first())).toList();
+        String folder = Locations.topFolder(requireNonNull(export.path()));
+        return Futures.each(
+                        doubtful.isEmpty() ? List.of() : shards, shard -> byFooters(question(shard, rule, doubtful)))
+                .thenCompose(questions -> questions.stream()
+                                .allMatch(question -> question.open().isEmpty())
+                        ? Futures.done()
+                        : Owing.overlapping(
+                                        session,
+                                        folder,
+                                        Lists.transform(
+                                                doubtful, alike -> alike.first().homes()))
+                                .thenCompose(
+                                        overlapping -> prove(owing, questions, Owing.foldersOf(folder, overlapping))));
+    }
+
+    private Question question(int shard, LastCopyRule rule, List<Alike> doubtful) {
+        String certificate = candidates.certificate(shard);
+        Predicate<String> named = session.state().custody().waivers().namedFor(certificate);
+        Predicate<Obligation> concerns = owed -> !certificate.equals(owed.certificate()) && !named.test(owed.id());
+        return new Question(
+                shard,
+                concerns,
+                rule,
+                doubtful.stream()
+                        .filter(alike -> alike.all().stream().anyMatch(concerns))
+                        .toList());
+    }
+
+    private CompletableFuture<Question> byFooters(Question question) {
+        if (question.open().stream().map(Alike::first).noneMatch(question.rule()::comparesColumns)) {
+            return completedFuture(question);
+        }
+        int shard = question.shard();
+        return Futures.each(
+                        Lists.partition(candidates.basis(shard).source().pages(), PAGES_PER_TASK),
+                        pages -> traits.computeIfAbsent(
+                                new CustodyTask.FindTraits(candidates.export(shard), pages),
+                                task -> findOnce(shard, task)))
+                .thenApply(parts -> question.knowing(question.rule()
+                        .with(parts.stream()
+                                .map(CustodyResult.Traits::traits)
+                                .reduce(SourceTraits.NONE, SourceTraits::and))));
+    }
+
+    /** The ledger keeps the answer, which serves later gates if every footer could be read. */
+    private CompletableFuture<CustodyResult.Traits> findOnce(int shard, CustodyTask.FindTraits task) {
+        return session.run(shard, task, List.of(session.revision, task))
+                .thenCompose(kept -> kept.whole() ? completedFuture(kept) : session.run(task));
+    }
+
+    private CompletableFuture<Void> prove(Owing owing, List<Question> questions, List<String> without) {
+        Set<Alike> asked = Sets.newIdentityHashSet();
+        List<Alike> open = questions.stream()
+                .flatMap(question -> question.open().stream())
+                .filter(asked::add)
+                .toList();
+        LastCopyRule rule = questions.getFirst().rule();
+        List<Obligation> asking = open.stream()
+                .flatMap(alike -> alike.all().stream())
+                .filter(owed -> !owed.isBlank())
+                .toList();
+        return new ServedHomes(candidates, Lists.transform(questions, Question::shard))
+                .provedApart(owing, asking, without)
+                .thenCompose(found -> {
+                    Set<String> proved = found.lasting();
+                    foundAtHome.addAll(proved);
+                    fleeting.putAll(found.fleeting());
+                    // Files may always have lacked an optional column, or have another unit by now. Then the new
+                    // archive has all that was owed.
+                    List<Owed> copied = open.stream()
+                            .filter(alike -> rule.mayHoldCopy(alike.first()))
+                            .flatMap(alike -> unproved(alike, proved).stream().map(alike::each))
+                            .toList();
+                    return moves.find(owing, rule, copied).thenApply(moved -> Sets.union(proved, moved.keySet()));
+                })
+                .thenAccept(proved -> {
+                    IdentityHashMap<Alike, List<Obligation>> unproved = new IdentityHashMap<>();
+                    questions.forEach(question -> question.open()
+                            .forEach(alike -> putAtRisk(
+                                    owing,
+                                    question,
+                                    alike,
+                                    unproved.computeIfAbsent(alike, _ -> unproved(alike, proved)))));
+                });
+    }
+
+    private static List<Obligation> unproved(Alike alike, Set<String> proved) {
+        return alike.all().stream().filter(owed -> !proved.contains(owed.id())).toList();
+    }
+
+    private void putAtRisk(Owing owing, Question question, Alike alike, List<Obligation> unproved) {
+        Obligation named =
+                unproved.stream().filter(question.concerns()).findFirst().orElse(null);
+        if (named == null) {
+            return;
+        }
+        if (candidates.request.waive() != null) {
+            waived.put(question.shard(), new Risk(unproved, question.rule().lostColumns(alike.first())));
+        } else {
+            Refusal plain = question.rule().refusal(alike.each(named), fleeting.get(named.id()));
+            String doubt = owing.doubtOf(named)
+                    .map(act -> ". Audit that job first: " + act.finding())
+                    .orElse("");
+            candidates
+                    .objectUntilWaived(question.shard(), plain.withReason(plain.reason() + doubt))
+                    .addColumns(
+                            Collections2.filter(unproved, question.concerns()::test),
+                            question.rule().lostColumns(alike.first()));
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package shardproof.control.custody.release;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import shardproof.api.Request;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
+import shardproof.control.listing.ChangeDetector;
+import shardproof.control.scans.ListingSnapshot;
+import shardproof.job.FileRole;
+import shardproof.ledger.JobState;
+import shardproof.ledger.ListingCommand;
+import shardproof.rules.ReleaseRule;
+
+/** Lists the archive and the claimed shards' sources afresh, and holds what they show against the candidates' verdicts. */
+record ListingStep(Candidates candidates, ChangeDetector detector) {
+    CompletableFuture<ListingSnapshot> list() {
+        var scope = new ChangeDetector.Scope(
+                true,
+                !candidates.before.standing().isEmpty(),
+                candidates.request.claims().stream()
+                        .map(Request.Claim::shard)
+                        .filter(candidates::isShard)
+                        .collect(Collectors.toSet()));
+        return detector.listForGate(scope, candidates.caller, !candidates.request.certificateOnly())
+                .thenApply(listing -> {
+                    candidates.shards().forEach(shard -> candidates.object(shard, change(shard, listing)));
+                    candidates.shards().forEach(shard -> candidates.object(shard, tableOver(shard, listing)));
+                    candidates.objectToAll(listing.refusals().get(FileRole.ARCHIVE));
+                    return listing;
+                });
+    }
+
+    /** A release stands whatever the listing objects to, but its files must not go once a table has taken them over. */
+    private @Nullable Refusal tableOver(int shard, ListingSnapshot listing) {
+        Refusal listed = listing.refusals().get(shard);
+        boolean mayDelete = !candidates.request.certificateOnly()
+                && !listing.chunks().get(shard).isEmpty();
+        return mayDelete && listed != null && listed.code() == Code.TABLE_FORMAT ? listed : null;
+    }
+
+    /** The ledger voids a verdict by the same listing, but no deletion is to rest on its having done so. */
+    private @Nullable Refusal change(int shard, ListingSnapshot listing) {
+        ListingCommand.Observe listed = requireNonNull(listing.observed());
+        ListingCommand.LiveArchive live = listed.live();
+        JobState before = candidates.before;
+        return live != null && live.unread() != null
+                ? live.unread()
+                : ReleaseRule.listingRefusal(
+                        before.shard(shard),
+                        shard,
+                        requireNonNull(listed.sourceOf(shard)),
+                        !listed.archive().equals(before.archiveFiles()),
+                        live == null ? null : live.files());
+    }
+}

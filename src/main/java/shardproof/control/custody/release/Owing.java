@@ -1,0 +1,216 @@
+package shardproof.control.custody.release;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Sets;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import shardproof.control.custody.proof.HomeProofs;
+import shardproof.control.custody.proof.UndoubtedHeirs;
+import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.TaskFailedException;
+import shardproof.control.runtime.TaskFailures;
+import shardproof.control.tasks.Session;
+import shardproof.job.Job;
+import shardproof.job.Locations;
+import shardproof.ledger.Ledger;
+import shardproof.manifest.Node;
+import shardproof.manifest.Page;
+import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.DoubtfulAct;
+import shardproof.rules.custody.GoneRule;
+import shardproof.rules.custody.Home;
+import shardproof.rules.custody.Lifetime;
+import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.Provable;
+import shardproof.task.ProbeTask;
+import shardproof.task.ProofTask;
+import shardproof.task.Result;
+import shardproof.workstore.EvidenceStore;
+
+/** What the archives of all jobs owed at one moment. */
+public final class Owing {
+    private final List<Custody> custodies;
+    private final Map<String, Job> jobs = new HashMap<>();
+    private final IdentityHashMap<Custody, List<DoubtfulAct>> doubts = new IdentityHashMap<>();
+
+    public Owing(Ledger ledger) {
+        custodies = ledger.custodies();
+        ledger.states().forEach(state -> jobs.put(state.job().name(), state.job()));
+    }
+
+    /** Whatever their states. */
+    public List<Obligation> all() {
+        return custodies.stream()
+                .flatMap(custody -> custody.obligations().stream())
+                .toList();
+    }
+
+    /** The open obligations, without blanks, each with its own home and those of its heirs. */
+    public Map<Obligation, List<Home>> open() {
+        Map<Obligation, List<Home>> homes = new LinkedHashMap<>();
+        for (Custody custody : custodies) {
+            custody.open()
+                    .forEach(owed -> homes.put(
+                            owed,
+                            custody.lineage(owed).stream()
+                                    .map(Provable::home)
+                                    .distinct()
+                                    .toList()));
+        }
+        return homes;
+    }
+
+    Lifetime lifetime(Obligation owed) {
+        return Lifetime.owed(owed, jobs.get(owed.job()), custodies);
+    }
+
+    /** The ids of an obligation and its heirs. */
+    List<String> lineage(Obligation owed) {
+        return custodies.stream()
+                .flatMap(custody -> custody.lineage(owed).stream())
+                .map(Provable::id)
+                .distinct()
+                .toList();
+    }
+
+    /** The ids of those obligations that are proved at their homes now, and will last there, without covered files or any in these folders. */
+    public CompletableFuture<Set<String>> provedApart(
+            Session session, Collection<Obligation> owed, List<String> folders) {
+        return provedApart(session, owed, folders, List.of()).thenApply(HomeProofs.AtHomes::lasting);
+    }
+
+    /** The same, where a file that is read does not count either if it has the bytes of one that {@code twins} list. */
+    CompletableFuture<HomeProofs.AtHomes> provedApart(
+            Session session, Collection<Obligation> owed, List<String> folders, List<Page> twins) {
+        if (owed.isEmpty()) {
+            return completedFuture(HomeProofs.AtHomes.NONE);
+        }
+        Map<Obligation, List<Home>> open = open();
+        List<String> homes = owed.stream()
+                .flatMap(each -> open.getOrDefault(each, List.of(each.home())).stream())
+                .map(Home::folder)
+                .distinct()
+                .toList();
+        return TaskFailures.ifLost(
+                coveredPages(session, homes)
+                        .thenCompose(covered -> proofs(session, new ProofTask.Without(folders, covered, twins), owed))
+                        .thenCompose(proofs -> proofs.proved(owed)),
+                () -> completedFuture(HomeProofs.AtHomes.NONE));
+    }
+
+    /** The new homes of those obligations that are proved in another archive now, without covered files. */
+    CompletableFuture<Map<String, Home>> provedAt(Session session, Home archive, Collection<Obligation> owed) {
+        return TaskFailures.ifLost(
+                coveredPages(session, List.of(archive.folder()))
+                        .thenCompose(covered -> proofs(session, new ProofTask.Without(List.of(), covered), owed))
+                        .thenCompose(proofs -> proofs.provedAt(archive, owed)),
+                () -> completedFuture(Map.of()));
+    }
+
+    /** Those of the homes' top folders that overlap {@code folder}, by their names or by where they really lie. */
+    public static CompletableFuture<Set<String>> overlapping(
+            Session session, String folder, Collection<List<Home>> homes) {
+        Map<Boolean, List<String>> byName = homes.stream()
+                .flatMap(List::stream)
+                .map(Home::folder)
+                .distinct()
+                .collect(Collectors.partitioningBy(home -> Locations.overlap(folder, home)));
+        Set<String> named = Set.copyOf(requireNonNull(byName.get(true)));
+        List<String> others = requireNonNull(byName.get(false));
+        return others.isEmpty()
+                ? completedFuture(named)
+                : session.run(new ProbeTask.Identify(others, false, folder))
+                        .thenApply(found -> Sets.union(named, Set.copyOf(found.overlapping())));
+    }
+
+    /** A source's folder, and those of the homes that have it under another name, and so cannot be told from it file by file. */
+    static List<String> foldersOf(String source, Set<String> overlapping) {
+        return Stream.concat(
+                        Stream.of(source),
+                        overlapping.stream()
+                                .filter(home -> !Locations.overlap(home, source))
+                                .sorted())
+                .toList();
+    }
+
+    /** The open obligations, of any job, from which {@code erase --gone} has accepted a loss. */
+    Set<Obligation> withLosses() {
+        return custodies.stream()
+                .flatMap(custody -> GoneRule.withLosses(
+                        custody,
+                        Statements.erasures(custody).stream()
+                                .flatMap(act -> act.unproved().stream())
+                                .collect(Collectors.toSet()),
+                        custody.open()))
+                .collect(Collectors.toSet());
+    }
+
+    /** Why 0.7.0 may have left the obligation with heirs that lack some of its rows. */
+    Optional<DoubtfulAct> doubtOf(Obligation owed) {
+        return custodies.stream()
+                .filter(custody -> custody.find(owed.id()) != null)
+                .flatMap(custody -> doubtsOf(custody).stream())
+                .filter(act -> act.obligations().contains(owed))
+                .findFirst();
+    }
+
+    private List<DoubtfulAct> doubtsOf(Custody custody) {
+        return doubts.computeIfAbsent(custody, own -> DoubtfulAct.among(Statements.erasures(own), own, custodies));
+    }
+
+    /** No heir that is in doubt counts in them. */
+    private CompletableFuture<HomeProofs> proofs(
+            Session session, ProofTask.Without without, Collection<Obligation> owed) {
+        Set<String> ids = owed.stream().map(Obligation::id).collect(Collectors.toSet());
+        Map<String, List<Provable>> shortened = new HashMap<>();
+        return Futures.each(
+                        custodies,
+                        custody -> new UndoubtedHeirs(session, custody)
+                                .lineages(doubtsOf(custody).stream()
+                                        .map(act -> act.of(each -> ids.contains(each.id())))
+                                        .toList())
+                                .thenAccept(shortened::putAll))
+                .thenApply(done -> new HomeProofs(session, without, shortened));
+    }
+
+    /** The pages that may list a covered file in one of the folders. */
+    private CompletableFuture<List<Page>> coveredPages(Session session, List<String> folders) {
+        List<Obligation.Cover> covers = all().stream()
+                .filter(Obligation::covers)
+                .map(owed -> requireNonNull(owed.cover()))
+                .filter(cover -> cover.export().path() == null
+                        || folders.stream()
+                                .anyMatch(folder -> Locations.overlap(
+                                        folder,
+                                        Locations.topFolder(cover.export().path()))))
+                .distinct()
+                .toList();
+        return Futures.each(covers, cover -> pagesOf(session, cover))
+                .thenApply(pages -> pages.stream()
+                        .flatMap(List::stream)
+                        .filter(page -> folders.stream().anyMatch(page.span()::mayHoldFilesOf))
+                        .distinct()
+                        .toList());
+    }
+
+    /** The ledger lacks the pages of a check by 0.5.0 or earlier. */
+    private static CompletableFuture<List<Page>> pagesOf(Session session, Obligation.Cover cover) {
+        EvidenceStore evidence = session.environment.evidence();
+        return cover.pages() != null
+                ? completedFuture(cover.pages())
+                : session.offLoop(() -> Node.parse(evidence.find(cover.manifest())
+                                .orElseThrow(() -> new TaskFailedException(new Result.Lost(List.of(cover.manifest())))))
+                        .pages());
+    }
+}

@@ -1,0 +1,298 @@
+package shardproof.control.custody.release;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import shardproof.api.Caller;
+import shardproof.api.Reply;
+import shardproof.api.Request;
+import shardproof.api.UnavailableException;
+import shardproof.certificate.SigningKey;
+import shardproof.common.BadInputException;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
+import shardproof.common.Sha256;
+import shardproof.control.listing.ChangeDetector;
+import shardproof.control.listing.LocalSources;
+import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.TaskFailedException;
+import shardproof.control.scans.ListingSnapshot;
+import shardproof.control.tasks.Session;
+import shardproof.job.Locations;
+import shardproof.ledger.JobState;
+import shardproof.manifest.Manifest;
+import shardproof.rules.Bindings;
+import shardproof.rules.ReleaseRule;
+import shardproof.rules.ShardState;
+import shardproof.task.Result;
+
+/**
+ * The gate, and the only path to a certificate or a release. Its steps gather the facts for the {@link ReleaseRule}. What
+ * is slow comes before the listing, so that the answer follows the listing as closely as it can.
+ */
+public final class ReleaseCheck {
+    /** A check starts again if a work object is lost under it. */
+    private static final int MAX_ATTEMPTS = 4;
+
+    private final Session session;
+    private final ChangeDetector detector;
+    private final Request.Check request;
+    private final String caller;
+    private final SigningKey key;
+    private final Patience patience;
+    private final int attempt;
+
+    private final Candidates candidates;
+    private final ManifestStep manifests;
+    private final StorageStep storage;
+    private final DeletableStep deletable;
+    private final DatabaseStep databases;
+    private final CustodyStep custody;
+
+    /** A claim is judged up to three times, and checking thousands of signatures takes seconds. */
+    private final Map<List<?>, Optional<Refusal>> presented = new ConcurrentHashMap<>();
+
+    private ReleaseCheck(
+            Session session,
+            ChangeDetector detector,
+            Request.Check request,
+            String caller,
+            Patience patience,
+            int attempt) {
+        this.session = session;
+        this.detector = detector;
+        this.request = request;
+        this.caller = caller;
+        this.patience = patience;
+        this.attempt = attempt;
+        key = Statements.signingKey(session.ledger);
+        candidates = new Candidates(session, request, caller);
+        manifests = new ManifestStep(candidates);
+        storage = new StorageStep(candidates);
+        deletable = new DeletableStep(candidates);
+        databases = new DatabaseStep(candidates, patience, detector.surveys);
+        custody = new CustodyStep(
+                candidates,
+                databases,
+                () -> CompletableFuture.allOf(storage.inspect(), new TwinStep(candidates).inspect()));
+    }
+
+    /** A check for a run, which no caller has to wait for. */
+    public static CompletableFuture<Reply.Checked> run(
+            Session session, ChangeDetector detector, Request.Check request, String caller) {
+        return run(session, detector, request, Caller.staying(caller));
+    }
+
+    public static CompletableFuture<Reply.Checked> run(
+            Session session, ChangeDetector detector, Request.Check request, Caller caller) {
+        if (request.release() && request.certificateOnly()) {
+            throw new BadInputException("a check cannot both release and only fetch certificates");
+        }
+        if (request.sql() != null && !request.release()) {
+            throw new BadInputException("only a release writes a script");
+        }
+        if (request.waive() != null) {
+            Request.Ending.checkReason(request.waive());
+        }
+        Patience patience = new Patience(session, caller);
+        return patience.watch(new ReleaseCheck(session, detector, request, caller.name(), patience, 1).run());
+    }
+
+    private CompletableFuture<Reply.Checked> run() {
+        return FormerActs.recallDoubts(session)
+                .thenCompose(recalled -> compareDatabases())
+                .thenCompose(compared -> session.checks.after(detector.admitWorkers()
+                        .thenCompose(admitted -> manifests.replaceLostPages())
+                        .thenCompose(found -> beforeListing())))
+                .thenCompose(inspected -> {
+                    patience.require();
+                    return new ListingStep(candidates, detector).list();
+                })
+                .thenCompose(listing -> inspectFolder(listing)
+                        .thenCompose(done -> findDeletable(listing))
+                        .thenCompose(done -> custody.record(listing, this::grantable)))
+                .thenCompose(done -> databases.forgetSlices())
+                .thenCompose(done -> outcomes())
+                .exceptionallyCompose(failure -> {
+                    if (TaskFailedException.of(failure) instanceof Result.Lost && attempt < MAX_ATTEMPTS) {
+                        return again();
+                    }
+                    if (TaskFailedException.of(failure) instanceof Result.Refused refused && refused.found() != null) {
+                        candidates.objectToAll(refused.found());
+                        return outcomes();
+                    }
+                    throw new UnavailableException("the stores cannot be read: "
+                            + Futures.cause(failure).getMessage());
+                });
+    }
+
+    private CompletableFuture<Reply.Checked> again() {
+        patience.require();
+        return new ReleaseCheck(session, detector, request, caller, patience, attempt + 1).run();
+    }
+
+    /** This can take hours, so it comes before all other facts. No server is read for a claim that has failed already. */
+    private CompletableFuture<?> compareDatabases() {
+        JobState state = candidates.before;
+        List<Request.Claim> claims = request.claims().stream()
+                .filter(claim -> candidates.shards().contains(claim.shard()) && databases.concerns(claim.shard()))
+                .toList();
+        if (claims.isEmpty()) {
+            return Futures.done();
+        }
+        return detector.admitWorkers()
+                .thenCompose(admitted -> session.offLoop(() -> claims.stream()
+                        .filter(claim -> presented(claim, state.shard(claim.shard())) == null)
+                        .map(Request.Claim::shard)
+                        .distinct()
+                        .toList()))
+                .thenCompose(databases::compare);
+    }
+
+    private CompletableFuture<?> beforeListing() {
+        return CompletableFuture.allOf(
+                manifests.inspect(), custody.inspect().thenCompose(tested -> custody.prepareMoves()), confirmSources());
+    }
+
+    private CompletableFuture<?> confirmSources() {
+        return Futures.each(
+                request.certificateOnly() ? Set.<Integer>of() : candidates.shards(),
+                shard -> candidates.objectIfFailed(
+                        List.of(shard),
+                        LocalSources.confirm(
+                                session, shard, candidates.basis(shard).source(), caller)));
+    }
+
+    /** A lost page of the archive's scans starts the check again, without the scans that name it. */
+    private CompletableFuture<?> inspectFolder(ListingSnapshot listing) {
+        if (candidates.shards().isEmpty()) {
+            return Futures.done();
+        }
+        CompletableFuture<Void> inspected =
+                ArchiveFolder.objections(session, listing).thenAccept(found -> found.forEach(candidates::objectToAll));
+        return inspected.exceptionallyCompose(
+                failure -> TaskFailedException.of(failure) instanceof Result.Lost lost && attempt < MAX_ATTEMPTS
+                        ? session.forgetObjects(Set.copyOf(lost.names())).thenCompose(forgotten -> inspected)
+                        : candidates.objectIfFailed(candidates.shards(), inspected));
+    }
+
+    private CompletableFuture<?> findDeletable(ListingSnapshot listing) {
+        return request.release()
+                ? deletable.find(
+                        passing(listing.state()).stream()
+                                .map(Request.Claim::shard)
+                                .toList(),
+                        listing)
+                : Futures.done();
+    }
+
+    private List<Request.Claim> grantable() {
+        JobState now = session.state();
+        requireAnswer(now);
+        return passing(now).stream().filter(this::isPrepared).toList();
+    }
+
+    private boolean isPrepared(Request.Claim claim) {
+        return !request.release()
+                || (deletable.pages(claim.shard()) != null
+                        && (!databases.concerns(claim.shard()) || databases.table(claim.shard()) != null));
+    }
+
+    /** Nothing is recorded for a caller who gets no answer. One table's outage is no reason to withhold the others'. */
+    private void requireAnswer(JobState now) {
+        patience.require();
+        boolean othersPass = candidates.shards().stream().anyMatch(databases::hasFailed)
+                && !passing(now).isEmpty();
+        for (Request.Claim claim : request.claims()) {
+            Refusal refusal = candidates.objections(claim.shard()).isEmpty() ? null : refusal(claim, now);
+            if (refusal != null && refusal.code().isOutage() && !(othersPass && databases.hasFailed(claim.shard()))) {
+                throw new UnavailableException(refusal.reason());
+            }
+        }
+    }
+
+    private List<Request.Claim> passing(JobState state) {
+        return request.claims().stream()
+                .filter(claim -> candidates.shards().contains(claim.shard()) && refusal(claim, state) == null)
+                .toList();
+    }
+
+    private CompletableFuture<Reply.Checked> outcomes() {
+        return session.offLoop(() -> {
+            JobState now = session.state();
+            List<Reply.Outcome> outcomes =
+                    request.claims().stream().map(claim -> outcome(claim, now)).toList();
+            return new Reply.Checked(outcomes, request.waive() == null ? List.of() : waivers(outcomes, now));
+        });
+    }
+
+    private List<Reply.Acted> waivers(List<Reply.Outcome> outcomes, JobState now) {
+        Set<String> passed = outcomes.stream()
+                .filter(outcome -> outcome.refusal() == null)
+                .map(outcome -> Sha256.hex(candidates.certificate(outcome.shard())))
+                .collect(Collectors.toSet());
+        return now.custody().acts().stream()
+                .filter(act -> act.verdicts().stream().anyMatch(passed::contains))
+                .map(act -> Statements.sign(key, act))
+                .toList();
+    }
+
+    private Reply.Outcome outcome(Request.Claim claim, JobState now) {
+        int shard = claim.shard();
+        Refusal refusal = refusal(claim, now);
+        if (refusal != null) {
+            return Reply.Outcome.refused(shard, refusal, Locations.sideOf(refusal.path(), session.job, shard));
+        }
+        ShardState state = now.shard(shard);
+        return isPrepared(claim) && custody.isRecorded(claim, now)
+                ? Reply.Outcome.passed(
+                        shard,
+                        Manifest.PREFIX + candidates.basis(shard).manifest(),
+                        Statements.sign(key, state.statement(), state.receipt()),
+                        deletable.pages(shard))
+                : Reply.Outcome.refused(shard, new Refusal(Code.TRY_AGAIN, "the answer was not recorded; try again"));
+    }
+
+    private @Nullable Refusal refusal(Request.Claim claim, JobState now) {
+        int shard = claim.shard();
+        if (!candidates.isShard(shard)) {
+            return new Refusal(Code.NO_SUCH_SHARD, "the job has no shard " + shard);
+        }
+        return ReleaseRule.refusal(new ReleaseRule.Facts(
+                shard,
+                now.shard(shard),
+                presented
+                        .computeIfAbsent(
+                                List.of(
+                                        claim,
+                                        now.shard(shard).generation(),
+                                        now.shard(shard).verdict()),
+                                _ -> Optional.ofNullable(presented(claim, now.shard(shard))))
+                        .orElse(null),
+                candidates.before.shard(shard).statement(),
+                manifests.isIntact(shard),
+                now.doubt(),
+                now.unread(),
+                candidates.objections(shard),
+                claim.liveRows(),
+                storage.facts(shard)));
+    }
+
+    private @Nullable Refusal presented(Request.Claim claim, ShardState state) {
+        Refusal certificate = claim.certificate() == null
+                ? null
+                : ReleaseRule.certificateRefusal(
+                        claim.certificate(), key.publicKeyPem(), session.job.name(), claim.shard(), state);
+        return certificate == null
+                        && request.job() != null
+                        && !Bindings.agree(request.job(), session.job, claim.shard())
+                ? new Refusal(
+                        Code.OTHER_JOB, "the job file, its map or its counts differ from those that were verified")
+                : certificate;
+    }
+}

@@ -1,5 +1,0 @@
-/**
- * Erasures and tallies. {@link shardproof.control.erase.Erasing} records an erasure, and {@link
- * shardproof.control.erase.ErasureUpkeep} closes it.
- */
-package shardproof.control.erase;

@@ -1,7 +1,0 @@
-package shardproof.worker;
-
-import shardproof.workstore.EvidenceStore;
-import shardproof.workstore.Scratch;
-
-/** One task's way to the two areas of the work store. */
-record TaskStores(Scratch scratch, EvidenceStore evidence) {}

@@ -1,0 +1,252 @@
+package shardproof.worker.compare;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import shardproof.job.Job;
+import shardproof.manifest.FileEntry;
+import shardproof.manifest.Page;
+import shardproof.manifest.Pages;
+import shardproof.manifest.Span;
+import shardproof.reconcile.Comparer;
+import shardproof.reconcile.Digest;
+import shardproof.reconcile.Join;
+import shardproof.reconcile.Leads;
+import shardproof.reconcile.Offender;
+import shardproof.reconcile.OffenderList;
+import shardproof.reconcile.RunWriter;
+import shardproof.reconcile.SecondTables;
+import shardproof.reconcile.Side;
+import shardproof.reconcile.Summary;
+import shardproof.reconcile.Uniqueness;
+import shardproof.row.Column;
+import shardproof.row.Values;
+import shardproof.task.CompareResult;
+import shardproof.task.CompareTask;
+import shardproof.task.ManifestResult;
+import shardproof.task.ManifestTask;
+import shardproof.worker.runtime.SpillDirectory;
+import shardproof.worker.runtime.TaskContext;
+import shardproof.workstore.Block;
+import shardproof.workstore.Draft;
+import shardproof.workstore.EvidenceStore;
+import shardproof.workstore.ReadAhead;
+import shardproof.workstore.Ref;
+import shardproof.workstore.Scratch;
+
+/** The tasks that work on what scans have left in scratch. */
+public record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evidence) {
+    CompareResult.Checked checkUnique(CompareTask.CheckUnique task) throws IOException {
+        List<Ref> runs = task.runs();
+        long rows = task.shardRows();
+        long budget = context.budgetBytes;
+        scratch.unpack(task.packs(), Set.copyOf(runs), budget / 4);
+        if (!Uniqueness.tooScattered(scratch, runs, rows, task.slice(), budget)) {
+            return new CompareResult.Checked(Uniqueness.check(scratch, runs, rows, task.slice(), task.cap(), budget));
+        }
+        try (SpillDirectory own = context.newOwnDisk()) {
+            return new CompareResult.Checked(Uniqueness.gatherAndCheck(
+                    scratch, runs, rows, task.slice(), task.cap(), budget, own.scratch, task.regrouped()));
+        }
+    }
+
+    CompareResult.Regrouped regroup(CompareTask.Regroup task) throws IOException {
+        scratch.unpack(task.packs(), Set.copyOf(task.runs()), context.budgetBytes / 8);
+        try (Draft draft = context.newDraft(scratch)) {
+            return new CompareResult.Regrouped(Uniqueness.regroup(
+                    scratch, task.runs(), task.firstRun(), task.slice(), task.parts(), context.budgetBytes, draft));
+        }
+    }
+
+    CompareResult.Merged merge(CompareTask.Merge task) throws IOException {
+        return task.ofSource() ? mergeSource(task.summaries(), task.fromShard()) : mergeInPasses(task);
+    }
+
+    /** A source's one shard lies at the start of each summary, so that one request fetches it with the index. */
+    private CompareResult.Merged mergeSource(List<Ref> summaries, int shard) throws IOException {
+        Summary sum = context.newSummary();
+        scratch.readAhead()
+                .within(context.budgetBytes / 2)
+                .forEach(
+                        summaries,
+                        ref -> Math.min(ref.bytes(), Summary.LIKELY_HEAD_BYTES),
+                        ref -> scratch.open(ref, Summary.LIKELY_HEAD_BYTES).read(shard, shard),
+                        (_, blocks) -> blocks.forEach(sum::add));
+        List<Block> blocks = new ArrayList<>();
+        sum.write(Long.MAX_VALUE, blocks::add);
+        return new CompareResult.Merged(scratch.put(blocks), sum.rows());
+    }
+
+    private CompareResult.Merged mergeInPasses(CompareTask.Merge task) throws IOException {
+        List<Scratch.Index> summaries = scratch.open(task.summaries());
+        int to = Math.min(task.toShard(), context.job.shardCount());
+        Map<Integer, Digest> files = new TreeMap<>();
+        long rows = 0;
+        try (Draft draft = context.newDraft(scratch)) {
+            for (int first = task.fromShard(); first < to; ) {
+                int end = endOfPass(summaries, first, to);
+                Summary sum = sum(summaries, first, end - 1);
+                sum.write(Long.MAX_VALUE, draft::add);
+                files.putAll(sum.fileDigests());
+                rows += sum.rows();
+                first = end;
+            }
+            return new CompareResult.Merged(draft.store(), rows, files);
+        }
+    }
+
+    /** The shard after the last one whose sum fits the budget beside those from {@code first} on. */
+    private int endOfPass(List<Scratch.Index> summaries, int first, int to) {
+        long room = context.budgetBytes / 2;
+        for (int shard = first; shard < to; shard++) {
+            int each = shard;
+            room -= Summary.sumBytes(summaries.stream()
+                    .mapToLong(index -> index.bytes(each, each))
+                    .sum());
+            if (room < 0 && shard > first) {
+                return shard;
+            }
+        }
+        return to;
+    }
+
+    CompareResult.Compared compare(CompareTask.Compare task) throws IOException {
+        List<Long> repeated = Uniqueness.readRepeated(scratch, task.repeated());
+        Comparer comparer = comparer(task.shard(), task.source(), task.archive(), task.cap());
+        return new CompareResult.Compared(comparer.compare(task.repeats(), repeated, scratch));
+    }
+
+    Comparer comparer(int shard, List<Ref> source, List<Ref> archive, int cap) throws IOException {
+        return new Comparer(
+                shard, cap, sum(scratch.open(source), shard, shard), sum(scratch.open(archive), shard, shard));
+    }
+
+    CompareResult.Collected collect(CompareTask.Collect task) throws IOException {
+        List<Block> blocks = new ArrayList<>();
+        scratch.forEach(scratch.open(task.leads()), 0, Integer.MAX_VALUE, (_, leads) -> blocks.addAll(leads));
+        return new CompareResult.Collected(scratch.put(blocks));
+    }
+
+    CompareResult.NewLeads decode(CompareTask.Decode task) throws IOException {
+        Leads known = Leads.read(scratch, task.leads()).getFirst();
+        Leads leads = SecondTables.decode(scratch, task.tables(), known, task.cap());
+        return new CompareResult.NewLeads(leads == null ? null : leads.store(scratch));
+    }
+
+    public ManifestResult.Paged writePages(ManifestTask.WritePages task) throws IOException {
+        List<FileEntry> entries =
+                sum(scratch.open(task.summaries()), task.shard(), task.shard()).files(task.shard());
+        List<Page> pages = new ArrayList<>();
+        evidence.readAhead()
+                .forEach(
+                        Pages.cut(entries),
+                        _ -> 0,
+                        page -> new Page(
+                                evidence.put(FileEntry.page(page)),
+                                Span.of(page.stream().map(FileEntry::file).toList())),
+                        (_, page) -> pages.add(page));
+        return new ManifestResult.Paged(
+                pages, context.listingDigest.ofContents(entries, context.job.ignoresUnmapped()));
+    }
+
+    CompareResult.Joined join(CompareTask.Join task) throws IOException {
+        List<Join.Input> inputs = task.inputs();
+        scratch.unpack(task.packs(), Set.copyOf(Lists.transform(inputs, Join.Input::run)), context.budgetBytes / 8);
+        if (!Join.tooScattered(scratch, inputs, task.shardBytes(), task.slice(), context.budgetBytes)) {
+            Join join = runJoin(task, scratch, inputs);
+            return result(task, join, paths(join.offences(), join::run));
+        }
+        try (SpillDirectory own = context.newOwnDisk()) {
+            Join join = runJoin(
+                    task,
+                    own.scratch,
+                    Join.gather(
+                            scratch,
+                            inputs,
+                            task.shard(),
+                            task.shardBytes(),
+                            task.slice(),
+                            context.budgetBytes,
+                            own.scratch));
+            return result(
+                    task,
+                    join,
+                    paths(join.offences(), input -> inputs.get(input).open(scratch)));
+        }
+    }
+
+    private CompareResult.Joined result(CompareTask.Join task, Join join, Map<Join.Place, String> paths) {
+        Job job = context.job;
+        List<Column> keyColumns = job.keyColumns();
+        Stream<Offender> offenders = join.offences().stream().map(offence -> {
+            List<String> source = files(offence, task.inputs(), Side.SOURCE, paths);
+            List<String> archive = files(offence, task.inputs(), Side.ARCHIVE, paths);
+            boolean all = !offence.placesCut() && Math.max(source.size(), archive.size()) <= Offender.MAX_FILES;
+            return new Offender(
+                    offence.kind(),
+                    Values.keyText(keyColumns, offence.key()),
+                    source.subList(0, Math.min(source.size(), Offender.MAX_FILES)),
+                    archive.subList(0, Math.min(archive.size(), Offender.MAX_FILES)),
+                    offence.copy(),
+                    offence.kind() != Offender.Kind.ALTERED
+                            ? null
+                            : offence.columns().stream()
+                                    .map(column -> job.columns().get(column).name())
+                                    .toList(),
+                    offence.kind().mayRepeat() ? all : null,
+                    offence.misplacedIn());
+        });
+        return new CompareResult.Joined(OffenderList.first(offenders), join.totals(), join.sums());
+    }
+
+    private Join runJoin(CompareTask.Join task, Scratch where, List<Join.Input> inputs) throws IOException {
+        int columns = context.job.columns().size();
+        return Join.run(
+                where, inputs, task.shard(), task.shardBytes(), task.slice(), task.cap(), columns, context.budgetBytes);
+    }
+
+    private Summary sum(List<Scratch.Index> summaries, int firstShard, int lastShard) throws IOException {
+        Summary sum = context.newSummary();
+        scratch.forEach(summaries, firstShard, lastShard, (_, blocks) -> blocks.forEach(sum::add));
+        return sum;
+    }
+
+    /** Looks up the offences' files, holding few runs' paths at a time. */
+    private Map<Join.Place, String> paths(List<Join.Offence> offences, ReadAhead.Fetch<Integer, Scratch.Index> runs)
+            throws IOException {
+        Map<Integer, List<Join.Place>> byInput = offences.stream()
+                .flatMap(offence -> offence.places().stream())
+                .collect(Collectors.groupingBy(Join.Place::input));
+        Map<Join.Place, String> paths = new HashMap<>();
+        scratch.readAhead()
+                .forEach(
+                        List.copyOf(byInput.entrySet()),
+                        _ -> 0,
+                        places -> RunWriter.paths(runs.apply(places.getKey())),
+                        (places, names) ->
+                                places.getValue().forEach(place -> paths.put(place, names.get(place.file()))));
+        return paths;
+    }
+
+    private static List<String> files(
+            Join.Offence offence, List<Join.Input> inputs, Side side, Map<Join.Place, String> paths) {
+        // No stream: this runs for each offender, mostly before it is compiled.
+        Set<String> files = new TreeSet<>();
+        for (Join.Place place : offence.places()) {
+            if (inputs.get(place.input()).side() == side) {
+                files.add(requireNonNull(paths.get(place)));
+            }
+        }
+        return List.copyOf(files);
+    }
+}

@@ -1,0 +1,2 @@
+/** Runs the tasks that read a database. */
+package shardproof.worker.database;

@@ -1,0 +1,2 @@
+/** Lists a job's folders and tables, and groups their files into chunks. */
+package shardproof.worker.listing;

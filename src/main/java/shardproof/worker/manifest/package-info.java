@@ -1,0 +1,2 @@
+/** Writes manifests, and holds listings against them. */
+package shardproof.worker.manifest;

@@ -1,0 +1,185 @@
+package shardproof.worker.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Refusal;
+import shardproof.format.FileFault;
+import shardproof.input.Split;
+import shardproof.job.FileRole;
+import shardproof.manifest.FileEntry;
+import shardproof.reconcile.ArchiveIndex;
+import shardproof.reconcile.FileRecord;
+import shardproof.reconcile.KeyIndex;
+import shardproof.reconcile.LeftOutRows;
+import shardproof.reconcile.SourceIndex;
+import shardproof.reconcile.Summary;
+import shardproof.store.StoredFile;
+import shardproof.store.Stores;
+import shardproof.task.Result;
+import shardproof.task.ScanResult;
+import shardproof.task.ScanTask;
+import shardproof.task.Task;
+import shardproof.worker.listing.FileLists;
+import shardproof.worker.read.InputReader;
+import shardproof.worker.runtime.RefusalException;
+import shardproof.worker.runtime.SpillDirectory;
+import shardproof.worker.runtime.TaskContext;
+import shardproof.worker.runtime.TaskStores;
+import shardproof.workstore.Draft;
+import shardproof.workstore.Ref;
+import shardproof.workstore.Scratch;
+
+/**
+ * The first read of a chunk. It inherits what an earlier scan knows of files that are unchanged, has {@link FileScans}
+ * read the others, and stores the sum of both.
+ */
+public final class ChunkScan {
+    /** A scan that has taken in a bad read starts over, this many times in all. */
+    private static final int ATTEMPTS = 2;
+
+    /** A scan's difference tables may take this much, or a byte a row. That leaves a few hundred shards' at full size. */
+    private static final long TABLE_BYTES = 32 << 20;
+
+    private final TaskContext context;
+    private final TaskStores stores;
+    private final ScanTask.Scan task;
+    private final boolean archive;
+    private final Summary summary;
+    private final KeyIndex index;
+    private final SkippedFiles skipped;
+
+    private ChunkScan(TaskContext context, TaskStores stores, ScanTask.Scan task, SpillDirectory own, Draft runs) {
+        this.context = context;
+        this.stores = stores;
+        this.task = task;
+        skipped = new SkippedFiles(task.skipping());
+        archive = task.chunk().owner() == FileRole.ARCHIVE;
+        summary = context.newScanSummary(own);
+        index = archive
+                ? new ArchiveIndex(stores.scratch(), context.budgetBytes / 2)
+                : new SourceIndex(stores.scratch(), context.budgetBytes);
+        if (stores.scratch().isRemote()) {
+            index.gatherIn(runs);
+        }
+    }
+
+    static ScanResult.ScanOutcome run(TaskContext context, TaskStores stores, InputReader reader, ScanTask.Scan task)
+            throws IOException {
+        List<Split> splits = FileLists.splits(stores.scratch(), task.files());
+        ScanFindings findings = new ScanFindings(context, stores, task);
+        for (int attempt = 1; ; attempt++) {
+            try (SpillDirectory own = context.newOwnDisk();
+                    Draft runs = context.newDraft(stores.scratch())) {
+                return new ChunkScan(context, stores, task, own, runs).run(reader, splits, findings);
+            } catch (FileScans.BadRead bad) {
+                if (attempt == ATTEMPTS) {
+                    findings.tell(bad.refusal);
+                    throw new RefusalException(Result.Refused.of(bad.refusal));
+                }
+            }
+        }
+    }
+
+    private ScanResult.ScanOutcome run(InputReader reader, List<Split> splits, ScanFindings findings)
+            throws IOException {
+        Set<StoredFile> listed = splits.stream().map(Split::identity).collect(Collectors.toSet());
+        Map<StoredFile, ScannedFile> inherited = task.base() == null ? Map.of() : inherit(task.base(), listed);
+        skipped.findAmong(Sets.difference(listed, inherited.keySet()), context);
+        ScanFaults faults = new ScanFaults(findings);
+        TenantDigests tenants = task.tallies() && inherited.isEmpty() ? new TenantDigests(context.job) : null;
+        List<ScannedFile> all =
+                new FileScans(context, reader, summary, index, tenants, faults).scan(splits, inherited, skipped);
+        faults.requireAllRead();
+        return faults.outcome(store(all, faults.findings.otherContent(), tenants));
+    }
+
+    /** Takes over the sound files that are unchanged, if the others can be taken out of the summary. */
+    private Map<StoredFile, ScannedFile> inherit(Task.Stored base, Set<StoredFile> listed) throws IOException {
+        Scratch.Index stored = stores.scratch().open(base.summary());
+        List<ScannedFile> kept = new ArrayList<>();
+        List<FileRecord> removed = new ArrayList<>();
+        for (ScannedFile file : ScannedFile.read(context.job, stores, base.page(), stored)) {
+            if (file.record().sound() && listed.contains(file.entry().file()) && !mayGainRows(file)) {
+                kept.add(file);
+            } else {
+                removed.add(file.record());
+            }
+        }
+        List<FileRecord> records = kept.stream().map(ScannedFile::record).toList();
+        if (!Summary.canInherit(stored, records, removed)) {
+            return Map.of();
+        }
+        summary.inherit(stored, records, removed);
+        index.inherit(
+                base.index(),
+                records.stream().map(FileRecord::serial).collect(Collectors.toSet()),
+                removed.stream()
+                        .filter(file -> !file.shards().isEmpty())
+                        .map(FileRecord::serial)
+                        .collect(Collectors.toSet()));
+        return kept.stream().collect(Collectors.toMap(file -> file.entry().file(), file -> file));
+    }
+
+    /** The map may have gained a value that the file holds. */
+    private boolean mayGainRows(ScannedFile file) throws IOException {
+        LeftOutRows rows = file.record().leftOut();
+        return rows.unmappedRows() > 0
+                && rows.mayBePlacedBy(context.rule(), context.job.typeOf(context.job.shardColumn()));
+    }
+
+    private ScanResult.Scanned store(
+            List<ScannedFile> all, @Nullable Refusal otherContent, @Nullable TenantDigests tenants) throws IOException {
+        List<FileEntry> entries = all.stream().map(ScannedFile::entry).toList();
+        if (archive && context.job.live()) {
+            ShardFiles.of(all, context).forEach(own -> summary.addFiles(own.shard(), own.entries(), own.digest()));
+        }
+        List<LeftOutRows> leftOut =
+                all.stream().map(file -> file.record().leftOut()).toList();
+        long unmapped = archive && context.job.ignoresUnmapped()
+                ? leftOut.stream().mapToLong(LeftOutRows::unmappedRows).sum()
+                : 0;
+        return new ScanResult.Scanned(
+                task.chunk(),
+                context.listingDigest.of(entries.stream().map(FileEntry::file).toList()),
+                (int) entries.stream().filter(entry -> entry.sha256() != null).count(),
+                entries.stream().mapToLong(FileEntry::rows).sum(),
+                entries.stream().mapToLong(FileEntry::outside).sum(),
+                ScanPages.put(context.job, stores, archive, entries),
+                storeSummary(all),
+                index.finish(),
+                ScanFaults.deferred(all, context.job.shardCount()),
+                otherContent,
+                hasDetails() ? task.files() : null,
+                tenants == null ? null : tenants.store(stores.scratch()),
+                leftOut.stream().mapToLong(LeftOutRows::nullRows).sum(),
+                unmapped == 0 ? null : new ScanResult.UnmappedRows(unmapped, requireNonNull(context.job.mapSha256())),
+                skipped.stamp());
+    }
+
+    /** Whether a second read needs more of the splits than their manifest page has. */
+    private boolean hasDetails() {
+        return archive
+                ? context.job.archiveSettings().table() != null
+                : Stores.isDatabase(task.chunk().span().first());
+    }
+
+    private Ref storeSummary(List<ScannedFile> all) throws IOException {
+        try (Draft draft = context.newDraft(stores.scratch())) {
+            summary.writeFiles(all.stream().map(ScannedFile::record).toList(), draft::add);
+            summary.write(Math.max(TABLE_BYTES, summary.rows()), draft::add);
+            return draft.store();
+        }
+    }
+
+    public static Refusal refusal(StoredFile file, FileFault fault) {
+        return Refusal.at(fault.code(), file.path(), String.valueOf(fault.getMessage()));
+    }
+}

@@ -1,0 +1,88 @@
+package shardproof.worker.scan;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
+import shardproof.store.StoredFile;
+import shardproof.task.Result;
+import shardproof.task.ScanResult;
+import shardproof.worker.runtime.RefusalException;
+
+/** What is wrong with the files of one scan. A scan goes on past bad files, so that all of them are reported. */
+final class ScanFaults {
+    /** After this many failed reads, the task's other files are not tried. */
+    private static final int MAX_UNREADABLE = 64;
+
+    private static final int MAX_DEFERRED_FAULTS = 10;
+    private static final int MAX_UNMAPPED_VALUES = 10_000;
+
+    final ScanFindings findings;
+
+    private final List<Refusal> faults = new ArrayList<>();
+    private final Map<String, ScanResult.Unmapped> unmapped = new TreeMap<>();
+    private @Nullable Refusal finding;
+    private int unreadable;
+
+    ScanFaults(ScanFindings findings) {
+        this.findings = findings;
+    }
+
+    /** A fault that does not lie in the file says nothing of its content, and refuses the task. */
+    void note(Refusal fault, boolean liesInFile) {
+        faults.add(fault);
+        findings.tell(fault);
+        finding = finding == null && liesInFile ? fault : finding;
+        if (!liesInFile && ++unreadable == MAX_UNREADABLE) {
+            requireAllRead();
+        }
+    }
+
+    /** Takes a file's number of rows for each value that the shard map lacks. */
+    void noteUnmapped(StoredFile file, Map<String, Long> rowsByValue) {
+        rowsByValue.forEach((value, rows) -> {
+            if (unmapped.size() < MAX_UNMAPPED_VALUES || unmapped.containsKey(value)) {
+                unmapped.merge(value, new ScanResult.Unmapped(value, rows, file.path()), ScanResult.Unmapped::plus);
+            }
+        });
+    }
+
+    void requireAllRead() {
+        if (unreadable > 0) {
+            throw new RefusalException(new Result.Refused(List.copyOf(faults), finding));
+        }
+    }
+
+    ScanResult.ScanOutcome outcome(ScanResult.Scanned scanned) {
+        return faults.isEmpty() && unmapped.isEmpty()
+                ? scanned
+                : new ScanResult.Partial(scanned, faults, List.copyOf(unmapped.values()));
+    }
+
+    /** The first few deferred faults, and each later one that concerns a shard which those leave out. */
+    static List<ScanResult.Deferred> deferred(List<ScannedFile> all, int shardCount) {
+        List<ScanResult.Deferred> chosen = new ArrayList<>();
+        BitSet covered = new BitSet();
+        for (ScannedFile file : all) {
+            Refusal fault = file.record().deferredFault();
+            if (fault != null) {
+                List<Integer> shards =
+                        fault.code() == Code.READ_BACK ? file.record().shards() : null;
+                int before = covered.cardinality();
+                if (shards == null) {
+                    covered.set(0, shardCount + 1);
+                } else {
+                    shards.forEach(covered::set);
+                }
+                if (chosen.size() < MAX_DEFERRED_FAULTS || covered.cardinality() > before) {
+                    chosen.add(new ScanResult.Deferred(fault, shards));
+                }
+            }
+        }
+        return chosen;
+    }
+}

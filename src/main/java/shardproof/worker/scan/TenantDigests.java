@@ -1,0 +1,86 @@
+package shardproof.worker.scan;
+
+import com.google.common.primitives.Bytes;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import shardproof.job.Job;
+import shardproof.reconcile.Digest;
+import shardproof.reconcile.Tally;
+import shardproof.row.Encoding;
+import shardproof.scan.RowBatch;
+import shardproof.task.TenantSums;
+import shardproof.workstore.Block;
+import shardproof.workstore.Scratch;
+
+/** One task's sums by shard and tenant. Once they are too many, it gives up on the shard that has the most. */
+public final class TenantDigests {
+    private final int keyColumn;
+    private final SortedMap<Integer, Tally> byShard = new TreeMap<>();
+    private final Set<Integer> crowded = new TreeSet<>();
+    private int tenants;
+
+    public TenantDigests(Job table) {
+        keyColumn = table.key().indexOf(table.shardColumn());
+    }
+
+    public void add(RowBatch batch, boolean subtract) {
+        add(batch, subtract, new byte[0]);
+    }
+
+    /** Appends the {@code mark} to each tenant. */
+    public void add(RowBatch batch, boolean subtract, byte[] mark) {
+        long[] hashes = batch.hashes();
+        for (int first = 0, end; first < batch.size(); first = end) {
+            end = batch.endOfRun(keyColumn, first);
+            Digest rows = Digest.EMPTY;
+            for (int row = first; row < end; row++) {
+                rows = rows.plus(new Digest(1, hashes[2 * row + 1], hashes[2 * row]));
+            }
+            if (!crowded.contains(batch.ruleShard(first))) {
+                add(
+                        batch.ruleShard(first),
+                        Bytes.concat(tenantIn(batch.key(first)), mark),
+                        subtract ? Digest.EMPTY.minus(rows) : rows);
+            }
+        }
+    }
+
+    private byte[] tenantIn(byte[] key) {
+        int start = 0;
+        for (int column = 0; column < keyColumn; column++) {
+            start += Encoding.length(key, start);
+        }
+        return Arrays.copyOfRange(key, start, start + Encoding.length(key, start));
+    }
+
+    public TenantSums store(Scratch scratch) throws IOException {
+        List<Block> blocks = new ArrayList<>();
+        byShard.forEach((shard, tally) -> blocks.add(new Block(shard, ByteBuffer.wrap(tally.bytes()))));
+        return new TenantSums(blocks.isEmpty() ? List.of() : List.of(scratch.put(blocks)), crowded);
+    }
+
+    private void add(int shard, byte[] tenant, Digest rows) {
+        Tally tally = byShard.computeIfAbsent(shard, _ -> new Tally());
+        tenants -= tally.tenants();
+        tally.add(tenant, rows);
+        tenants += tally.tenants();
+        if (tenants > Tally.MAX_TENANTS) {
+            Map.Entry<Integer, Tally> most = Collections.max(
+                    byShard.entrySet(),
+                    Comparator.comparingInt(each -> each.getValue().tenants()));
+            tenants -= most.getValue().tenants();
+            crowded.add(most.getKey());
+            byShard.remove(most.getKey());
+        }
+    }
+}
