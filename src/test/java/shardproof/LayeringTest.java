@@ -1,5 +1,6 @@
 package shardproof;
 
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -90,6 +91,20 @@ class LayeringTest {
                         .map(JavaClass::getSimpleName)
                         .filter(name -> !name.equals("package-info")))
                 .doesNotHaveDuplicates();
+    }
+
+    /** A newcomer can follow a job from its listing to its certificates without meeting a release or an erasure. */
+    @Test
+    void verificationImportsNoCustody() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("shardproof.control.*", "shardproof.worker.*")
+                .and()
+                .resideOutsideOfPackages("..custody..", "shardproof.control.offenders")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("shardproof.control.custody..", "shardproof.worker.custody..")
+                .check(CLASSES);
     }
 
     /** An auditor can read this package alone. */

@@ -14,14 +14,15 @@ import shardproof.api.JobStatus;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.control.custody.erase.ArchiveTurns;
-import shardproof.control.custody.erase.ErasureUpkeep;
 import shardproof.control.custody.release.Forgetting;
 import shardproof.control.custody.release.ReleaseCheck;
+import shardproof.control.custody.run.RunCustody;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.Findings;
 import shardproof.control.listing.Housekeeping;
 import shardproof.control.listing.SharedListing;
 import shardproof.control.listing.WorkingSets;
+import shardproof.control.offenders.FullLists;
 import shardproof.control.places.PlaceCheck;
 import shardproof.control.runtime.Environment;
 import shardproof.control.runtime.Futures;
@@ -30,7 +31,6 @@ import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.ListingSnapshot;
 import shardproof.control.tasks.Session;
-import shardproof.control.verify.FullLists;
 import shardproof.control.verify.Verification;
 import shardproof.ledger.Command;
 import shardproof.ledger.JobState;
@@ -87,9 +87,10 @@ final class JobDriver {
             session.alarms.after(1).thenRun(this::resume);
             return;
         }
-        Verification started = new Verification(session, detector, runs, session.precedence.ticket());
+        Verification started = new Verification(
+                session, detector, runs, session.precedence.ticket(), new RunCustody(session, detector, runs.values()));
         verification = started;
-        room.during(() -> started.run(ErasureUpkeep::after))
+        room.during(started::run)
                 .exceptionallyCompose(failure -> abandon(runs.lastKey(), failure))
                 .thenRun(() -> {
                     verification = null;

@@ -7,11 +7,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
-import shardproof.control.custody.release.ArchiveFolder;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.runtime.TaskFailures;
@@ -40,18 +40,21 @@ import shardproof.scan.RowScanner;
 import shardproof.task.ScanResult;
 
 /** Gathers each shard's facts for the {@link Judge}, up to the drill-down. */
-final class CompareStage {
+public final class CompareStage {
     private final Session session;
     private final ListingSnapshot listing;
     private final TaskFailures failures;
     private final ScanStage sides;
     private final Layout layout;
     private final boolean audit;
+    private final Function<ListingSnapshot, CompletableFuture<Void>> requireArchive;
 
     private boolean judgesAgain;
     private @Nullable CompletableFuture<ScanStage.Archive> archive;
 
-    CompareStage(ScanStage sides, boolean audit) {
+    /** @param requireArchive fails unless the listed archive is fit to be compared */
+    CompareStage(ScanStage sides, boolean audit, Function<ListingSnapshot, CompletableFuture<Void>> requireArchive) {
+        this.requireArchive = requireArchive;
         this.audit = audit;
         this.sides = sides;
         session = sides.session();
@@ -61,16 +64,17 @@ final class CompareStage {
     }
 
     /** Gathers all the facts even for a shard whose verdict stands. */
-    static CompareStage judgingAgain(ScanStage sides) {
-        var stage = new CompareStage(sides, false);
+    public static CompareStage judgingAgain(
+            ScanStage sides, Function<ListingSnapshot, CompletableFuture<Void>> requireArchive) {
+        var stage = new CompareStage(sides, false, requireArchive);
         stage.judgesAgain = true;
         return stage;
     }
 
     /** The archive, which is not read until a shard has a source to compare it with. */
-    CompletableFuture<ScanStage.Archive> archive() {
+    public CompletableFuture<ScanStage.Archive> archive() {
         if (archive == null) {
-            archive = failures.watch(ArchiveFolder.require(session, listing)).thenCompose(there -> sides.archive());
+            archive = failures.watch(requireArchive.apply(listing)).thenCompose(there -> sides.archive());
         }
         return archive;
     }
@@ -81,7 +85,7 @@ final class CompareStage {
         return archive;
     }
 
-    CompletableFuture<ShardComparison> open(int shard) {
+    public CompletableFuture<ShardComparison> open(int shard) {
         ReleasedShard released = ReleasedShard.of(session, listing, shard);
         return Futures.done()
                 .thenCompose(now -> released == null
@@ -139,7 +143,7 @@ final class CompareStage {
     }
 
     /** The same comparison, as one of another source that the archive equals. Its files need not exist any more. */
-    CompletableFuture<ShardComparison> withSource(ShardComparison found, Decision.Source source) {
+    public CompletableFuture<ShardComparison> withSource(ShardComparison found, Decision.Source source) {
         Decision.Basis basis = found.basis();
         return sides.seal(root(found.shard(), basis.archiveNode(), source.pages()), false)
                 .thenApply(root -> new ShardComparison(
@@ -151,7 +155,7 @@ final class CompareStage {
     }
 
     /** The same comparison, as that of a top-up. The job's count of rows is then about the later ones. */
-    ShardComparison asTopUp(ShardComparison found, TopUp topUp, SourceKeys later) {
+    public ShardComparison asTopUp(ShardComparison found, TopUp topUp, SourceKeys later) {
         Decision.Basis basis = found.basis();
         Refusal fault =
                 sourceFault(found.shard(), found.source().scans(), topUp.later().count());

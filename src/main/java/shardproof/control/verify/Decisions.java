@@ -11,9 +11,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
-import shardproof.control.custody.release.Statements;
 import shardproof.control.scans.ScanStage;
+import shardproof.control.service.Certificates;
 import shardproof.control.tasks.Session;
 import shardproof.ledger.Command;
 import shardproof.ledger.JobState;
@@ -26,9 +27,11 @@ import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
 import shardproof.rules.Judge;
 import shardproof.rules.MisplacedRule;
+import shardproof.rules.Terms;
 import shardproof.rules.TopUp;
 import shardproof.rules.custody.OwedRows;
 import shardproof.rules.custody.Provable;
+import shardproof.task.JobContext;
 
 /**
  * Turns the {@link Judge}'s rulings into what the ledger records.
@@ -55,13 +58,33 @@ record Decisions(Session session, JobState job) {
                 verdict == Verdict.REFUSED ? null : found.basis(),
                 verdict == Verdict.MISMATCH ? offences : null,
                 verdict == Verdict.VERIFIED
-                        ? Statements.certificate(
-                                session, shard, generation, found.basis(), restsOnErasure(found), found.tableSnapshot())
+                        ? certificate(shard, generation, found.basis(), restsOnErasure(found), found.tableSnapshot())
                         : null,
                 Decision.READER,
                 ruling.keepsRows(),
                 ruling.keptFor(),
                 ruling.path());
+    }
+
+    /** {@code erased} says that the verdict holds only apart from erased rows. */
+    private String certificate(
+            int shard, long generation, Decision.Basis basis, boolean erased, @Nullable String tableSnapshot) {
+        JobState state = session.state();
+        Terms terms = state.shard(shard)
+                .terms(basis.source(), session.job, state.context().slots());
+        var context = new JobContext(
+                state.context().id(), session.job, state.context().hashKey());
+        return Certificates.statement(
+                Objects.requireNonNull(session.ledger.deployment()).id(),
+                context,
+                shard,
+                generation,
+                basis,
+                terms,
+                erased,
+                tableSnapshot,
+                session.places::of,
+                session.environment.stamp("").at());
     }
 
     private static boolean restsOnErasure(ShardComparison found) {

@@ -41,22 +41,22 @@ import shardproof.workstore.Ref;
  * until one has found more keys than the cap or has explained the whole difference. The shards make their attempts
  * together, so that an archive file which spans many of them is read once for all.
  */
-record DrillDown(Session session, TaskFailures failures, ScanStage.Scans archive, long jobBytes) {
+public record DrillDown(Session session, TaskFailures failures, ScanStage.Scans archive, long jobBytes) {
     private static final long LEAST_JOIN_BYTES = 8 << 20;
     private static final long MOST_JOIN_BYTES = 2L << 30;
 
     /** A shard whose sides have been compared. */
-    record Subject(int shard, ScanStage.Source source, Comparison comparison) {}
+    public record Subject(int shard, ScanStage.Source source, Comparison comparison) {}
 
     /** What the drill-down found in a shard. The totals are lower bounds unless {@code exact}. */
-    record Outcome(
+    public record Outcome(
             Judge.Drilled drilled,
             OffenderList offenders,
             boolean truncated,
             Map<Offender.Kind, Long> totals,
             boolean exact) {
         /** Unpacks the offenders, which takes memory. */
-        List<Offender> listed() {
+        public List<Offender> listed() {
             return offenders.read();
         }
     }
@@ -82,7 +82,7 @@ record DrillDown(Session session, TaskFailures failures, ScanStage.Scans archive
     private record Written(Join.Input input, int bytes) {}
 
     /** Returns each shard's outcome, which fails if one of the tasks that it needs does. The shards ascend. */
-    Map<Integer, CompletableFuture<Outcome>> start(List<Subject> subjects) {
+    public Map<Integer, CompletableFuture<Outcome>> start(List<Subject> subjects) {
         return readAgain(subjects.stream()
                 .map(subject -> new Progress(subject, subject.comparison().attempts(), null))
                 .toList());
@@ -197,7 +197,7 @@ record DrillDown(Session session, TaskFailures failures, ScanStage.Scans archive
     }
 
     /** As many joins as each has megabytes: every one of them opens every input. */
-    static List<Slice> slices(long bytes, long leastBytes) {
+    public static List<Slice> slices(long bytes, long leastBytes) {
         return Slice.ALL.split(
                 bytes, Math.clamp((long) Math.sqrt((double) bytes * (1 << 20)), leastBytes, MOST_JOIN_BYTES));
     }

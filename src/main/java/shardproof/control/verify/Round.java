@@ -10,11 +10,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
-import shardproof.control.custody.audit.AuditStage;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.LiveArchive;
 import shardproof.control.listing.OtherJobs;
@@ -52,12 +52,11 @@ final class Round {
     private final Meter meter;
     private final ScanStage sides;
     private final CompareStage stage;
-    private final ProofStage proofs;
+    private final RoundHooks hooks;
     private final Review review;
     private final Decisions decisions;
     private final String caller;
     private final boolean afresh;
-    private final RepairAdvice advice;
 
     /** The ledger drops a list of keys if an obligation has arrived since the advice was gathered. */
     private final long obligations;
@@ -72,7 +71,8 @@ final class Round {
             ListingSnapshot listing,
             Meter meter,
             String caller,
-            boolean afresh) {
+            boolean afresh,
+            RunHooks runHooks) {
         this.session = session;
         this.detector = detector;
         this.listing = listing;
@@ -81,10 +81,9 @@ final class Round {
         this.afresh = afresh;
         obligations = session.ledger.fence().obligations();
         sides = new ScanStage(session, listing, failures, new ManifestInspector(session), meter);
-        advice = new RepairAdvice(sides);
         decisions = new Decisions(session, listing.state());
-        stage = new CompareStage(sides, afresh);
-        proofs = new ProofStage(sides, stage);
+        stage = new CompareStage(sides, afresh, runHooks::requireArchive);
+        hooks = runHooks.round(sides, stage);
         review = new Review(sides, caller, afresh);
     }
 
@@ -100,10 +99,9 @@ final class Round {
     }
 
     /** Brings the shards to their verdicts, and then shows the archive to the audits, if there are any. */
-    CompletableFuture<Void> run(List<Integer> shards, long listingTicks, AuditStage audits) {
+    CompletableFuture<Void> run(List<Integer> shards, long listingTicks, boolean needsArchive) {
         scope = Set.copyOf(shards);
-        return verify(shards, listingTicks, audits.isWanted())
-                .thenCompose(done -> audits.isWanted() ? audits.examine(sides, proofs.inArchive()) : Futures.done());
+        return verify(shards, listingTicks, needsArchive).thenCompose(done -> hooks.audit());
     }
 
     private CompletableFuture<Void> verify(List<Integer> shards, long listingTicks, boolean needsArchive) {
@@ -116,9 +114,9 @@ final class Round {
         List<Integer> judged = shards.stream().filter(this::isJudged).toList();
         return ended(needsArchive ? List.of(stage.archive()) : List.of())
                 .thenCompose(read -> ended(opened.values()))
-                .thenCompose(compared -> new TopUpStage(sides, stage).apply(opened, judged))
+                .thenCompose(compared -> hooks.separateLaterRows(opened, judged))
                 .thenCompose(compared -> {
-                    proofs.apply(opened, judged);
+                    hooks.proveOwedRows(opened, judged);
                     return ended(opened.values());
                 })
                 .thenCompose(compared -> OtherJobs.crossCheck(session))
@@ -158,7 +156,7 @@ final class Round {
                 .filter(found -> isJudged(found.shard()) && found.facts().needsJoin())
                 .toList();
         Map<Integer, CompletableFuture<DrillDown.Outcome>> drilled = drill(damaged);
-        var stores = new StoreReview(session, listing.state(), failures, opened.values());
+        var stores = hooks.storeReview(opened.values());
 
         List<CompletableFuture<List<Decision>>> quick = new ArrayList<>();
         List<CompletableFuture<List<Decision>>> slow = new ArrayList<>();
@@ -199,17 +197,17 @@ final class Round {
             int shard,
             CompletableFuture<ShardComparison> compared,
             @Nullable CompletableFuture<DrillDown.Outcome> outcome,
-            StoreReview stores) {
+            Function<Decision, CompletableFuture<Decision>> stores) {
         ShardState state = listing.state().shard(shard);
         if (state.standing() != null) {
             return review.shard(
                             shard,
                             compared,
-                            isJudged(shard) ? judge(compared, outcome).thenCompose(stores::review) : null)
+                            isJudged(shard) ? judge(compared, outcome).thenCompose(stores) : null)
                     .thenApply(reviewed -> List.of());
         }
         return judge(compared, outcome)
-                .thenCompose(stores::review)
+                .thenCompose(stores)
                 .thenApply(List::of)
                 // A live archive's change raises no generation while no verdict stands, so the ledger would keep that
                 // refusal.
@@ -225,7 +223,7 @@ final class Round {
             return compared.thenCompose(found -> outcome.thenCompose(joined -> {
                 ScanStage.Archive archive = stage.archive().join();
                 Decision.Offences offences = decisions.offences(joined, archive);
-                return advice.review(
+                return hooks.reviewAdvice(
                                 found,
                                 archive.scans(),
                                 Judge.decide(found.facts(), joined.drilled(), offences),
@@ -299,7 +297,7 @@ final class Round {
                         session.environment.stamp(caller),
                         null,
                         obligations,
-                        proofs.of(entry)))
+                        hooks.proofsOf(entry)))
                 .thenAccept(outcome -> entry.stream()
                         .filter(decision -> outcome.shards().contains(decision.shard())
                                 || decision.equals(

@@ -7,17 +7,17 @@ import shardproof.rules.Judge;
 import shardproof.rules.custody.OwedRows;
 
 /** A shard whose sides have been compared, and whose manifest is stored. */
-record ShardComparison(
+public record ShardComparison(
         int shard,
         ScanStage.Source source,
         Judge.Facts facts,
         Decision.Basis basis,
         @Nullable String tableSnapshot) {
-    ShardComparison with(OwedRows owed) {
+    public ShardComparison with(OwedRows owed) {
         return with(facts.with(owed));
     }
 
-    ShardComparison with(Judge.Facts other) {
+    public ShardComparison with(Judge.Facts other) {
         return new ShardComparison(shard, source, other, basis, tableSnapshot);
     }
 }

@@ -25,10 +25,6 @@ import shardproof.api.Request;
 import shardproof.api.UnavailableException;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
-import shardproof.control.custody.audit.AuditStage;
-import shardproof.control.custody.release.ListReview;
-import shardproof.control.custody.release.ReleaseCheck;
-import shardproof.control.custody.release.TableNames;
 import shardproof.control.database.TableRead;
 import shardproof.control.database.TableSurveys;
 import shardproof.control.listing.ChangeDetector;
@@ -39,10 +35,8 @@ import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.JobLog;
 import shardproof.control.runtime.Precedence;
 import shardproof.control.runtime.TaskFailedException;
-import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.ListingSnapshot;
 import shardproof.control.scans.Meter;
-import shardproof.control.scans.ReleasedShard;
 import shardproof.control.tasks.ManifestInspector;
 import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
@@ -76,7 +70,7 @@ public final class Verification {
     private final Supplier<Housekeeping> housekeeping;
 
     private final long lastRun;
-    private final AuditStage audits;
+    private final RunHooks hooks;
 
     private final Collection<Run> runs;
     private final String caller;
@@ -102,14 +96,18 @@ public final class Verification {
     private @Nullable String note;
 
     public Verification(
-            Session session, ChangeDetector detector, SortedMap<Long, Run> waiting, Precedence.Ticket ticket) {
+            Session session,
+            ChangeDetector detector,
+            SortedMap<Long, Run> waiting,
+            Precedence.Ticket ticket,
+            RunHooks hooks) {
         this.ticket = ticket;
         this.session = session;
         this.detector = detector;
         housekeeping = Suppliers.memoize(() -> new Housekeeping(session));
         lastRun = waiting.lastKey();
         runs = waiting.values();
-        audits = new AuditStage(session, runs);
+        this.hooks = hooks;
 
         caller = callersOf(runs);
         afresh = runs.stream().anyMatch(Run::afresh);
@@ -119,32 +117,19 @@ public final class Verification {
         return meter;
     }
 
-    /** A step that looks at the archive once more, when the verdicts have been made. */
-    public interface Upkeep {
-        CompletableFuture<?> after(
-                Session session,
-                ChangeDetector detector,
-                ListingSnapshot listing,
-                Housekeeping housekeeping,
-                String caller);
-    }
-
-    public CompletableFuture<Void> run(Upkeep upkeep) {
+    public CompletableFuture<Void> run() {
         Housekeeping tidying = housekeeping.get();
-        var lists = new ListReview(session, session.state(), caller);
+        hooks.begin(caller);
         return Futures.done()
                 .thenRun(() -> session.places.begin(runs))
                 .thenCompose(begun -> surveyTables())
                 .thenCompose(surveyed -> round(() -> session.manifests
                         .vouchesFor(afresh ? List.of() : scope())
                         .thenCompose(this::findReviews)))
-                .thenCompose(done -> reviewLists(lists))
+                .thenCompose(done -> reviewLists())
                 .whenComplete((_, _) -> ticket.end())
                 .thenCompose(done -> release())
-                .thenCompose(
-                        done -> upkeep.after(session, detector, Objects.requireNonNull(lastListing), tidying, caller))
-                .thenCompose(done -> catchUp())
-                .thenCompose(done -> new TableNames(session).catchUp())
+                .thenCompose(done -> hooks.afterVerdicts(scope(), Objects.requireNonNull(lastListing), tidying, caller))
                 // A doubt concerns only the verdicts that stand.
                 .thenCompose(done -> session.state().standing().isEmpty()
                         ? Findings.resolve(session, session.state())
@@ -154,7 +139,7 @@ public final class Verification {
                 .thenCompose(done -> detector.betweenListings(tidying::clear))
                 .exceptionallyCompose(this::giveUp)
                 .thenCompose(done -> refuseUnreadTables())
-                .thenCompose(done -> audits.record(note))
+                .thenCompose(done -> hooks.recordAudits(note))
                 .thenCompose(done -> {
                     JobLog.phase(session.job, "run " + lastRun + " has ended" + (note == null ? "" : ": " + note));
                     JobState state = session.state();
@@ -205,12 +190,10 @@ public final class Verification {
                 .thenCompose(voided -> refuse(unreadTables));
     }
 
-    /** A step that fails leaves the lists as they are, and the next run tries again. */
-    private CompletableFuture<Void> reviewLists(ListReview lists) {
+    private CompletableFuture<Void> reviewLists() {
         return session.state().temporary()
                 ? Futures.done()
-                : TaskFailures.succeeds(lists.voidOthers().thenRun(() -> {}))
-                        .thenCompose(done -> afresh ? CompletableFuture.completedFuture(false) : lists.voidOwn(scope()))
+                : hooks.reviewLists(scope(), afresh)
                         .thenCompose(voided -> voided ? round(Futures::done) : Futures.done());
     }
 
@@ -236,18 +219,18 @@ public final class Verification {
         JobLog.phase(session.job, "listing, for run " + lastRun + " of " + caller);
         List<Integer> owners = new ArrayList<>(scope());
         owners.add(FileRole.ARCHIVE);
-        owners.addAll(audits.sources());
+        owners.addAll(hooks.auditedSources());
         return resumeOrList(owners)
                 .thenCombine(besideListing.get(), (listed, done) -> listed)
                 .thenCompose(listed -> {
                     ListingSnapshot listing = listed.listing();
                     lastListing = listing;
                     List<Integer> shards = open(listing.state());
-                    Round round = new Round(session, detector, listing, meter, caller, afresh);
+                    Round round = new Round(session, detector, listing, meter, caller, afresh, hooks);
                     return housekeeping
                             .get()
-                            .plan(listing, audits.isWanted() ? concat(shards, FileRole.ARCHIVE) : shards)
-                            .thenCompose(planned -> round.run(shards, listed.ticks(), audits))
+                            .plan(listing, hooks.needsArchive() ? concat(shards, FileRole.ARCHIVE) : shards)
+                            .thenCompose(planned -> round.run(shards, listed.ticks(), hooks.needsArchive()))
                             .thenCompose(done -> after(round));
                 });
     }
@@ -340,13 +323,13 @@ public final class Verification {
         JobState state = session.state();
         // A later round may cover fewer shards, so earlier faults stay for as long as any shard is refused.
         round.failures.add(faults);
-        boolean refused = audits.isRefused()
+        boolean refused = hooks.isAuditRefused()
                 || scope().stream().anyMatch(shard -> state.shown(shard).verdict() == Verdict.REFUSED);
         round.failures.add(Stream.ofNullable(state.unread())
                 .filter(_ -> round.failures.faults.isEmpty())
                 .toList());
         faults = refused ? List.copyOf(round.failures.faults) : List.of();
-        if (open(state).isEmpty() && !audits.isOpen()) {
+        if (open(state).isEmpty() && !hooks.isAuditOpen()) {
             return Futures.done();
         }
         String map = session.job.mapSha256();
@@ -403,7 +386,7 @@ public final class Verification {
 
     private CompletableFuture<Void> release(List<Request.Claim> claims, String callers) {
         meter.phase("releasing");
-        return ReleaseCheck.run(session, detector, new Request.Check(null, claims, true), callers)
+        return hooks.release(claims, callers)
                 .thenAccept(checked -> checked.outcomes().stream()
                         .filter(outcome -> outcome.refusal() != null)
                         .findFirst()
@@ -418,14 +401,6 @@ public final class Verification {
                 });
     }
 
-    private CompletableFuture<?> catchUp() {
-        ListingSnapshot listing = Objects.requireNonNull(lastListing);
-        return Futures.each(scope(), shard -> {
-            ReleasedShard released = ReleasedShard.of(session, listing, shard);
-            return released == null ? Futures.done() : released.catchUp();
-        });
-    }
-
     /** Ends a run whose stores cannot be listed. Verdicts that stand are left alone: no change was seen. */
     private CompletableFuture<Void> giveUp(Throwable failure) {
         if (!(TaskFailedException.of(failure) instanceof Result.Refused refused)) {
@@ -434,7 +409,7 @@ public final class Verification {
         Refusal reason = refused.refusals().getFirst();
         note = NOT_COMPARED + reason.reason();
         faults = reason.code() == Code.PLACE_DIFFERS ? List.of() : List.of(reason);
-        audits.giveUp(reason);
+        hooks.giveUp(reason);
         return refuse(Maps.toMap(scope(), _ -> reason));
     }
 

@@ -10,50 +10,18 @@ import shardproof.certificate.ComparedTable;
 import shardproof.certificate.Receipt;
 import shardproof.certificate.SigningKey;
 import shardproof.common.BadInputException;
-import shardproof.control.service.Certificates;
-import shardproof.control.tasks.Session;
 import shardproof.ledger.Command;
 import shardproof.ledger.CustodyCommand;
 import shardproof.ledger.Deployment;
-import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
-import shardproof.rules.Decision;
 import shardproof.rules.ShardState;
-import shardproof.rules.Terms;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Obligation;
-import shardproof.task.JobContext;
 
-/** Words certificates and receipts. A statement is signed only when it is read from the ledger, so only once committed. */
+/** Words receipts. A statement is signed only when it is read from the ledger, so only once committed. */
 public final class Statements {
     private Statements() {}
-
-    /** {@code erased} says that the verdict holds only apart from erased rows. */
-    public static String certificate(
-            Session session,
-            int shard,
-            long generation,
-            Decision.Basis basis,
-            boolean erased,
-            @Nullable String tableSnapshot) {
-        JobState state = session.state();
-        Terms terms = state.shard(shard)
-                .terms(basis.source(), session.job, state.context().slots());
-        var context = new JobContext(
-                state.context().id(), session.job, state.context().hashKey());
-        return Certificates.statement(
-                deployment(session.ledger).id(),
-                context,
-                shard,
-                generation,
-                basis,
-                terms,
-                erased,
-                tableSnapshot,
-                session.places::of,
-                session.environment.stamp("").at());
-    }
 
     /** The release of a shard that is VERIFIED in {@code state}, with its receipt. */
     static CustodyCommand.Grant release(

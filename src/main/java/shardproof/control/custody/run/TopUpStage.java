@@ -1,4 +1,4 @@
-package shardproof.control.verify;
+package shardproof.control.custody.run;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -21,6 +21,9 @@ import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.scans.ScanStage;
 import shardproof.control.tasks.Session;
+import shardproof.control.verify.CompareStage;
+import shardproof.control.verify.DrillDown;
+import shardproof.control.verify.ShardComparison;
 import shardproof.ledger.JobState;
 import shardproof.manifest.Page;
 import shardproof.manifest.Span;

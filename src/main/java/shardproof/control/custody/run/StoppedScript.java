@@ -1,4 +1,4 @@
-package shardproof.control.verify;
+package shardproof.control.custody.run;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -10,6 +10,7 @@ import shardproof.control.custody.proof.HeldRows;
 import shardproof.control.database.Licenses;
 import shardproof.control.scans.ScanStage;
 import shardproof.control.tasks.Session;
+import shardproof.control.verify.ShardComparison;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;

@@ -1,4 +1,4 @@
-package shardproof.control.verify;
+package shardproof.control.custody.run;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -18,6 +18,8 @@ import shardproof.control.custody.proof.ArchiveProofs;
 import shardproof.control.custody.proof.HeirSearch;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.scans.ScanStage;
+import shardproof.control.verify.CompareStage;
+import shardproof.control.verify.ShardComparison;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Verdict;

@@ -1,4 +1,4 @@
-package shardproof.control.verify;
+package shardproof.control.offenders;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -17,6 +17,8 @@ import shardproof.api.Caller;
 import shardproof.api.FullList;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.control.custody.release.ArchiveFolder;
+import shardproof.control.custody.run.RepairAdvice;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailures;
@@ -25,6 +27,8 @@ import shardproof.control.scans.Meter;
 import shardproof.control.scans.ScanStage;
 import shardproof.control.tasks.ManifestInspector;
 import shardproof.control.tasks.Session;
+import shardproof.control.verify.CompareStage;
+import shardproof.control.verify.ShardComparison;
 import shardproof.ledger.VerdictCommand;
 import shardproof.reconcile.OffenderList;
 import shardproof.reconcile.Verdict;
@@ -70,7 +74,7 @@ final class FullListRound {
         overtaken = wasOvertaken;
         return afterListing(listing -> {
             var sides = new ScanStage(session, listing, failures, new ManifestInspector(session), new Meter());
-            CompareStage stage = CompareStage.judgingAgain(sides);
+            CompareStage stage = CompareStage.judgingAgain(sides, listed -> ArchiveFolder.require(session, listed));
             List<Integer> shards = generations.keySet().stream()
                     .filter(shard -> listing.state().shard(shard).verdict() == Verdict.MISMATCH)
                     .sorted()

@@ -1,4 +1,4 @@
-package shardproof.control.verify;
+package shardproof.control.offenders;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 

@@ -1,4 +1,4 @@
-package shardproof.control.verify;
+package shardproof.control.custody.run;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -20,6 +20,7 @@ import shardproof.control.custody.release.ServedSources;
 import shardproof.control.custody.release.StoreEvidence;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.tasks.Session;
+import shardproof.control.verify.ShardComparison;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;

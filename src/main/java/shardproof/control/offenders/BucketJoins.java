@@ -1,4 +1,4 @@
-package shardproof.control.verify;
+package shardproof.control.offenders;
 
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +18,8 @@ import java.util.stream.Stream;
 import shardproof.control.runtime.Futures;
 import shardproof.control.scans.ScanStage;
 import shardproof.control.tasks.Session;
+import shardproof.control.verify.DrillDown;
+import shardproof.control.verify.ShardComparison;
 import shardproof.format.keys.ValueShape;
 import shardproof.job.FileRole;
 import shardproof.reconcile.BucketRecords;

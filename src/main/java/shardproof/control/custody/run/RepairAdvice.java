@@ -1,4 +1,4 @@
-package shardproof.control.verify;
+package shardproof.control.custody.run;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -29,6 +29,7 @@ import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.ScanStage;
 import shardproof.control.tasks.Session;
+import shardproof.control.verify.ShardComparison;
 import shardproof.job.Locations;
 import shardproof.ledger.JobState;
 import shardproof.manifest.Changes;
@@ -47,7 +48,7 @@ import shardproof.task.CustodyTask;
 import shardproof.task.ManifestTask;
 
 /** Gathers the facts for the {@link AdviceRule}. Other archives are listed only for a list that endangers rows, and once a round. */
-final class RepairAdvice {
+public final class RepairAdvice {
     /** The key of the obligations whose rows may lie in any of the job's shards. */
     private static final int ANY_SHARD = -1;
 
@@ -62,7 +63,7 @@ final class RepairAdvice {
     private final Map<String, CompletableFuture<Set<String>>> homesInSources = new HashMap<>();
     private @Nullable CompletableFuture<Map<Obligation, Safety>> atHomes;
 
-    RepairAdvice(ScanStage sides) {
+    public RepairAdvice(ScanStage sides) {
         this.sides = sides;
         session = sides.session();
         job = sides.listing().state();
@@ -72,7 +73,7 @@ final class RepairAdvice {
     }
 
     /** Adds advice to a MISMATCH that the join has found, or refuses the shard instead. Any other ruling stays. */
-    CompletableFuture<Judge.Ruling> review(
+    public CompletableFuture<Judge.Ruling> review(
             ShardComparison found, ScanStage.Scans archive, Judge.Ruling ruling, Decision.Offences offences) {
         if (ruling.verdict() != Verdict.MISMATCH || ruling.code() != null) {
             return completedFuture(ruling);
