@@ -29,6 +29,7 @@ import shardproof.rules.Terms;
  * @param certificate the statement of the certificate that passed the gate, if it is known
  * @param tables the database tables that either side is an export of; null until somebody has looked
  * @param amendments null if there are none
+ * @param sourceFolderId names the local folder of its source files through any renaming; null if none was recorded
  */
 public record Obligation(
         String id,
@@ -45,7 +46,8 @@ public record Obligation(
         @Nullable String certificate,
         @Nullable Set<String> tables,
         State state,
-        @Nullable Amendments amendments)
+        @Nullable Amendments amendments,
+        @Nullable String sourceFolderId)
         implements Provable {
 
     private static final int ID_DIGITS = 32;
@@ -95,6 +97,7 @@ public record Obligation(
                 certificate,
                 tables,
                 state,
+                null,
                 null);
     }
 
@@ -203,7 +206,28 @@ public record Obligation(
                 certificate,
                 names,
                 next,
-                amendments);
+                amendments,
+                sourceFolderId);
+    }
+
+    public Obligation withSourceFolderId(@Nullable String folderId) {
+        return new Obligation(
+                id,
+                kind,
+                job,
+                shard,
+                terms,
+                hashKey,
+                digest,
+                reader,
+                home,
+                basis,
+                formerCover,
+                certificate,
+                tables,
+                state,
+                amendments,
+                folderId);
     }
 
     public Obligation amendedBy(@Nullable Amendments more) {
@@ -233,7 +257,8 @@ public record Obligation(
                         certificate,
                         tables,
                         state,
-                        all);
+                        all,
+                        sourceFolderId);
     }
 
     /** After a reader's own reading has given the digest. */
@@ -255,7 +280,8 @@ public record Obligation(
                         certificate,
                         tables,
                         state,
-                        amendments);
+                        amendments,
+                        sourceFolderId);
     }
 
     /** For a release of an earlier version, whose terms have become known. */
@@ -275,7 +301,8 @@ public record Obligation(
                 certificate,
                 tables,
                 state,
-                amendments);
+                amendments,
+                sourceFolderId);
     }
 
     /** Leaves out the hash key. */
