@@ -50,8 +50,11 @@ public record Entry(
     /** Since this format, the revocation of a worker's credential voids what audits have passed. */
     static final int REAUDITED = 11;
 
+    /** Since this format, the ledger keeps checkpoints, and custody records facts that an earlier version would pass over. */
+    static final int CHECKPOINTED = 12;
+
     /** Of what is written today, entries and snapshots alike. All earlier formats are read too. */
-    static final int VERSION = REAUDITED;
+    static final int VERSION = CHECKPOINTED;
 
     /** Small entries keep the log's heartbeats flowing. */
     public static final int PART_BYTES = Log.MAX_ENTRY_BYTES / 8;

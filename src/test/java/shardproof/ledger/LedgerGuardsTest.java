@@ -120,7 +120,7 @@ class LedgerGuardsTest {
                         "Misplaced[job, values, stamp]",
                         "Release[job, shards, otherReleases, stamp, unrelated]");
         assertThat(new String(Ledger.encode(new Command.Remove(NAME)), UTF_8))
-                .isEqualTo("{\"version\":11,\"command\":{\"command\":\"Remove\",\"job\":\"notes\"}}");
+                .isEqualTo("{\"version\":12,\"command\":{\"command\":\"Remove\",\"job\":\"notes\"}}");
     }
 
     @Test

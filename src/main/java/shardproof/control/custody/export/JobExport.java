@@ -59,9 +59,10 @@ public record JobExport(
     /**
      * Format 1 has only each shard's last release, and no envelopes. Format 3 added {@link Release#certifiedSince}.
      * Format 6 signs the job too. Format 7 names watched sources, format 8 the erasures that the job has finished, and
-     * format 9 all of its acts. A later version that adds anything by which an audit could fail must write a higher number.
+     * format 9 all of its acts. Format 10 goes with the ledger's format 12.
+     * A later version that adds anything by which an audit could fail must write a higher number.
      */
-    private static final int VERSION = 9;
+    private static final int VERSION = 10;
 
     private static final int FIRST_WITH_CUSTODY = 5;
     private static final int FIRST_MENDED = 9;
