@@ -36,12 +36,15 @@ final class SourceSection {
             Setting source, ShardSection shardSection, List<Column> columns, List<String> keyColumns) {
         int shardCount = shardSection.count();
         SourceSection section = new SourceSection(
-                source.withKeys(keysWith("path", "snapshot", "rows", "shards")), shardCount, columns, keyColumns);
+                source.withKeys(keysWith("path", "direct", "snapshot", "rows", "shards")), shardCount, columns, keyColumns);
         source.find("shards").ifPresent(shards -> shards.entries().forEach(section::addWave));
         var databases = new DatabaseSection(shardSection.scheme().names());
+        // Beside an export, a missing path means a later wave, whose table is still in production.
+        boolean exported = IntStream.range(0, shardCount)
+                .anyMatch(shard -> section.find(shard, "path").isPresent());
         List<Job.Source> sources = new ArrayList<>();
         for (int shard = 0; shard < shardCount; shard++) {
-            sources.add(section.source(shard, databases));
+            sources.add(section.source(shard, databases, exported));
         }
         if (sources.stream().allMatch(each -> each.path() == null)) {
             throw source.fault("source lacks 'path'");
@@ -62,7 +65,7 @@ final class SourceSection {
     }
 
     private void addWave(Setting wave) {
-        wave.withKeys(keysWith("path", "snapshot", "rows"));
+        wave.withKeys(keysWith("path", "direct", "snapshot", "rows"));
         for (int shard : wave.locate(() -> ShardSet.parse(wave.name(), shardCount))) {
             Setting earlier = waves.put(shard, wave);
             if (earlier != null) {
@@ -71,10 +74,15 @@ final class SourceSection {
         }
     }
 
-    private Job.Source source(int shard, DatabaseSection databases) {
+    private Job.Source source(int shard, DatabaseSection databases, boolean anyExport) {
         Optional<Setting> path = find(shard, "path");
         SourceDatabase database = databases.read(shard, key -> find(shard, key));
-        if (path.isEmpty() && database == null) {
+        Optional<Setting> direct = find(shard, "direct");
+        if (direct.isPresent() && direct.get().flag() && (path.isPresent() || database == null)) {
+            throw direct.get()
+                    .fault("shard " + shard + " is to be read from its table, so it needs a 'database' and no 'path'");
+        }
+        if (path.isEmpty() && (database == null || !direct.map(Setting::flag).orElse(!anyExport))) {
             return new Job.Source(null, null, null);
         }
         return new Job.Source(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +50,28 @@ class DatabaseSectionTest {
         assertThat(Bindings.ofShard(with, 0)).isEqualTo(Bindings.ofShard(load(), 0));
     }
 
+    @Test
+    void aTableIsTheSourceOnlyInAJobWithoutExportsOrWhereTheJobSaysSo() throws IOException {
+        String tables = "database: mysql://ann@db/app{shard}\ntable: notes\n";
+        assertThat(loadSource(tables).sources()).allMatch(Job.Source::readsDatabase);
+        assertThat(loadSource(tables + "shards: {1: {connections: 1}}").sources())
+                .allMatch(Job.Source::readsDatabase);
+
+        var unexported = new Job.Source(null, null, null);
+        for (String later : List.of("", ", 1: {database: 'mysql://ann@old/app'}")) {
+            Job waves = loadSource(tables + "shards: {0: {path: source/}" + later + "}");
+            assertThat(waves.sources().getFirst().database()).isNotNull();
+            assertThat(waves.sources().getLast()).isEqualTo(unexported);
+        }
+        assertThat(loadSource(tables + "shards: {1: {direct: false}}").sources().getLast())
+                .isEqualTo(unexported);
+
+        Job mixed = loadSource(tables + "shards: {0: {path: source/}, 1: {direct: true}}");
+        assertThat(mixed.sources().getFirst().readsDatabase()).isFalse();
+        assertThat(mixed.sources().getLast())
+                .isEqualTo(loadSource(tables).sources().getLast());
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -60,6 +83,8 @@ class DatabaseSectionTest {
                 "shards: {1: {path: 'postgresql://ann:s3cret@db/app'}}",
                 "database: postgresql://ann@db{shard}/app",
                 "table: notes",
+                "direct: true",
+                "database: postgresql://ann@db{shard}/app|table: notes|direct: true",
                 "database: postgresql://ann@db/app|table: notes",
                 "database: postgresql://ann@db{shard}/app|table: notes|connections: 0",
                 "database: postgresql://ann@db{shard}/app|table: notes|rowsPerSecond: 0"
@@ -72,6 +97,10 @@ class DatabaseSectionTest {
     }
 
     private Job load(String... source) throws IOException {
+        return loadSource("path: source/{shard}/\n" + String.join("\n", source));
+    }
+
+    private Job loadSource(String source) throws IOException {
         return JobFile.load(Files.writeString(
                         root.resolve("job.yaml"),
                         """
@@ -81,8 +110,7 @@ class DatabaseSectionTest {
                         shards: {count: 2, column: id, rule: modulo}
                         archive: {path: archive/}
                         source:
-                          path: source/{shard}/
-                        """ + String.join("\n", source).indent(2)))
+                        """ + source.indent(2)))
                 .job();
     }
 }
