@@ -63,13 +63,14 @@ final class DatabaseTrial {
             } catch (InputException e) {
                 Code code = e.refusal().code();
                 boolean unreached = code == Code.STORE_UNAVAILABLE || code == Code.CREDENTIALS;
-                if (source.readsDatabase()) {
+                // Only workers need to reach the table beside an export, but what is wrong with it stops every release.
+                if (source.readsDatabase() || !(unreached || code == Code.TRY_AGAIN)) {
                     problems.add(code, e.refusal().reason());
                 } else {
                     notes.add("From this machine, a release could not read the table of shard " + shard + ": "
                             + e.refusal().reason());
                 }
-                if (unreached || !source.readsDatabase()) {
+                if (unreached) {
                     return sourceRows;
                 }
             }
