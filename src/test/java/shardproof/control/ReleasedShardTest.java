@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Event;
@@ -585,6 +586,43 @@ class ReleasedShardTest extends OnSite {
         assertThat(verdicts(site.verify())).containsExactly(VERIFIED, REFUSED, VERIFIED);
         site.write(archive(1), Row.altered(1));
         assertThat(Site.code(site.audit(), 1)).isEqualTo(Code.RELEASED_ROWS_DIFFER);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            nothing                       | rows: 0
+            source/shard=1/part-1.parquet | rows: 0
+            source                        | rows: 0
+            nothing                       | rows: 0, path: late/
+            source                        | rows: 0, path: late/, snapshot: later
+            """)
+    void theCountZeroSaysThatAReleasedShardHasNoLateRows(String deleted, String settings) throws IOException {
+        if (Files.exists(site.path(deleted))) {
+            site.delete(deleted);
+        }
+        site.write("job.yaml", Site.JOB + "  shards:\n    1: {" + settings + "}");
+
+        JobStatus status = site.verify();
+
+        assertThat(verdicts(status)).containsOnly(VERIFIED);
+        assertThat(Site.code(status, 1)).isNull();
+        assertThat(site.deletable(1)).allMatch(file -> !settings.contains("path") && Files.exists(site.path(file)));
+        assertThat(verdicts(site.audit())).containsOnly(VERIFIED);
+
+        site.write(archive(1), Row.altered(1));
+        assertThat(Site.code(site.verify(), 1)).isEqualTo(Code.RELEASED_ROWS_DIFFER);
+    }
+
+    @Test
+    void theCountZeroCoversNoLateRow() throws IOException {
+        site.delete("source");
+        site.write(LATE + ".parquet", Row.range(1, 100, 100));
+        site.write("archive/workspace=1/late.parquet", Row.range(1, 100, 100));
+
+        assertThat(Site.code(site.verifyAs(Site.JOB + "  shards: {1: {rows: 0}}"), 1))
+                .isEqualTo(Code.ROW_COUNT);
+        assertThat(verdicts(site.verifyAs(Site.JOB + "  shards: {1: {rows: 1}}")))
+                .containsOnly(VERIFIED);
     }
 
     @Test
