@@ -36,7 +36,10 @@ final class SourceSection {
             Setting source, ShardSection shardSection, List<Column> columns, List<String> keyColumns) {
         int shardCount = shardSection.count();
         SourceSection section = new SourceSection(
-                source.withKeys(keysWith("path", "direct", "snapshot", "rows", "shards")), shardCount, columns, keyColumns);
+                source.withKeys(keysWith("path", "direct", "snapshot", "rows", "shards")),
+                shardCount,
+                columns,
+                keyColumns);
         source.find("shards").ifPresent(shards -> shards.entries().forEach(section::addWave));
         var databases = new DatabaseSection(shardSection.scheme().names());
         // Beside an export, a missing path means a later wave, whose table is still in production.

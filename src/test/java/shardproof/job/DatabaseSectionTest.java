@@ -101,9 +101,7 @@ class DatabaseSectionTest {
     }
 
     private Job loadSource(String source) throws IOException {
-        return JobFile.load(Files.writeString(
-                        root.resolve("job.yaml"),
-                        """
+        return JobFile.load(Files.writeString(root.resolve("job.yaml"), """
                         name: notes
                         columns: {id: int}
                         key: [id]

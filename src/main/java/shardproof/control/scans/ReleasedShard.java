@@ -231,7 +231,8 @@ public final class ReleasedShard {
     /** How the job asks about something else than what was released. What it leaves unsaid is no difference. */
     private @Nullable String otherExport(Decision.Source source, Layout layout) {
         Job.Source asked = session.job.sources().get(shard);
-        // After a release the count is that of the late rows, and an export of none needs no files, wherever it would lie.
+        // After a release the count is that of the late rows, and an export of none needs no files, wherever it would
+        // lie.
         boolean noLateRows = Long.valueOf(0).equals(asked.rows());
         if (noLateRows && !asked.readsDatabase() && Long.valueOf(0).equals(state.dataFiles())) {
             return null;
@@ -242,7 +243,9 @@ public final class ReleasedShard {
         if (SnapshotLabel.namesAnother(asked.snapshot(), source.export().snapshot())) {
             return "another snapshot";
         }
-        return asked.rows() != null && !noLateRows && asked.rows() != source.exportedRows().count()
+        return asked.rows() != null
+                        && !noLateRows
+                        && asked.rows() != source.exportedRows().count()
                 ? "another count of rows"
                 : null;
     }
