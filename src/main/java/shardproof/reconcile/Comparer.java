@@ -90,7 +90,8 @@ public final class Comparer {
                         sourceTotal,
                         archiveTotal,
                         scratch);
-        return new Comparison(sourceTotal, archiveTotal, misplacedRows, unequal, repeats, attempts);
+        return new Comparison(
+                sourceTotal, archiveTotal, misplacedRows, unequal, repeats, archive.keySum(shard), attempts);
     }
 
     /**

@@ -20,6 +20,7 @@ import shardproof.workstore.Scratch;
  * @param sound false if a fault ended the read; the record then covers the rows up to the fault, so that they can be
  *     subtracted again
  * @param shards those whose compared rows it holds, ascending
+ * @param keySums a word for each of those shards: what the file has added to its {@link Summary#keySum}
  * @param misplaced the first of its misplaced keys
  * @param deferredFault a fault that kept no row from being compared
  */
@@ -27,6 +28,7 @@ public record FileRecord(
         int serial,
         boolean sound,
         List<Integer> shards,
+        ByteBuffer keySums,
         FileCells cells,
         BlockChecksums checksums,
         List<MisplacedKey> misplaced,
@@ -37,7 +39,15 @@ public record FileRecord(
 
     public static FileRecord withoutRows(int serial, boolean sound) {
         return new FileRecord(
-                serial, sound, List.of(), FileCells.EMPTY, BlockChecksums.NONE, List.of(), null, LeftOutRows.NONE);
+                serial,
+                sound,
+                List.of(),
+                ByteBuffer.allocate(0),
+                FileCells.EMPTY,
+                BlockChecksums.NONE,
+                List.of(),
+                null,
+                LeftOutRows.NONE);
     }
 
     /** For a sound file all of whose rows lie outside the job's range. */
@@ -46,6 +56,7 @@ public record FileRecord(
                 serial,
                 true,
                 List.of(),
+                ByteBuffer.allocate(0),
                 FileCells.EMPTY,
                 checksums,
                 List.of(),
@@ -54,7 +65,7 @@ public record FileRecord(
     }
 
     public FileRecord with(LeftOutRows other) {
-        return new FileRecord(serial, sound, shards, cells, checksums, misplaced, deferredFault, other);
+        return new FileRecord(serial, sound, shards, keySums, cells, checksums, misplaced, deferredFault, other);
     }
 
     boolean holdsItsDigests() {
@@ -67,6 +78,7 @@ public record FileRecord(
         writeList(records, out, file -> {
             out.count(file.serial).count(file.sound ? 1 : 0);
             writeList(file.shards, out, shard -> out.count(shard));
+            out.sized(file.keySums);
             out.count(file.cells.detail().ordinal()).sized(file.cells.stored());
             out.sized(file.checksums.stored());
             writeList(file.misplaced, out, key -> key.write(out));
@@ -85,6 +97,7 @@ public record FileRecord(
                         Packer.readInt(in),
                         Packer.readInt(in) == 1,
                         readList(in, () -> Packer.readInt(in)),
+                        Packer.readSized(in),
                         new FileCells(FileCells.Detail.values()[Packer.readInt(in)], Packer.readSized(in)),
                         new BlockChecksums(Packer.readSized(in)),
                         readList(in, () -> MisplacedKey.read(in)),

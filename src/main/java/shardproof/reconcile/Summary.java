@@ -24,7 +24,7 @@ import shardproof.workstore.Block;
 import shardproof.workstore.Scratch;
 
 /**
- * What some files add up to, shard by shard: the bucket digests, the {@link DifferenceTable}, the first misplaced keys
+ * What some files add up to, shard by shard: the bucket digests, the {@link #keySum}, the {@link DifferenceTable}, the first misplaced keys
  * and, for a live archive, the files themselves. Stored, it is one block a shard, whose id is the shard.
  */
 public final class Summary {
@@ -80,6 +80,10 @@ public final class Summary {
         final Set<MisplacedKey> misplaced = new LinkedHashSet<>();
         final List<ByteBuffer> pages = new ArrayList<>();
         Digest files = Digest.EMPTY;
+        long keySum;
+
+        /** What the current file has added to {@link #keySum}. */
+        long fileKeySum;
 
         /** Whether the table still holds a removed file, and so takes no new rows. See {@link Summary#inherit}. */
         boolean frozen;
@@ -136,6 +140,7 @@ public final class Summary {
                 bytes / FILE_BYTES_PER_DIGEST, digestRoomBytes > 0 ? MANY_CELLS : FEW_CELLS, Integer.MAX_VALUE);
         failedFileDigests = mayFail ? Integer.MAX_VALUE : Math.max(fileDigests, MANY_CELLS);
         digests.beginFile(Math.max(failedFileDigests, spare != null && spare.hasRoom() ? spare.mostFileCells : 0));
+        fileShards.stream().forEach(number -> shard(number).fileKeySum = 0);
         fileShards.clear();
         fileMisplaced.clear();
     }
@@ -145,16 +150,21 @@ public final class Summary {
         int[] cells = batch.cells();
         long[] hashes = batch.hashes();
         long[] fingerprints = batch.keyFingerprints();
+        long factors = batch.factorsChecksum();
         int size = batch.size();
         for (int row = 0; row < size; ) {
             int number = cells[row] / BUCKETS;
             Shard shard = shard(number);
             fileShards.set(number);
+            long keySum = 0;
             for (; row < size && cells[row] / BUCKETS == number; row++) {
+                keySum += fingerprints[row] + factors;
                 if (!shard.frozen) {
                     shard.table.add(fingerprints[row], hashes[2 * row]);
                 }
             }
+            shard.keySum += keySum;
+            shard.fileKeySum += keySum;
         }
         if (batch.anyMisplaced()) {
             noteMisplaced(batch);
@@ -178,10 +188,13 @@ public final class Summary {
         }
         digestRoomBytes -= cells.stored().remaining();
         fileMisplaced.forEach(key -> shard(key.shard()).note(key));
+        Packer keySums = new Packer();
+        fileShards.stream().forEach(number -> keySums.word(shard(number).fileKeySum));
         return new FileRecord(
                 serial,
                 sound,
                 fileShards.stream().boxed().toList(),
+                keySums.content(),
                 cells,
                 checksums,
                 List.copyOf(fileMisplaced),
@@ -218,6 +231,7 @@ public final class Summary {
             for (Block block : earlier.read(first, first + INHERITED_SHARDS - 1)) {
                 ByteBuffer stored = block.content().duplicate();
                 digests.add(Packer.readSized(stored), false);
+                shard(block.id()).keySum += stored.getLong();
                 shard(block.id()).table.add(stored, 1);
             }
         }
@@ -240,8 +254,12 @@ public final class Summary {
             if (file.holdsItsDigests()) {
                 digests.add(file.cells().stored(), true);
             }
-            for (int number : file.shards()) {
+            long[] keySums =
+                    Packer.readWords(file.keySums().duplicate(), file.shards().size());
+            for (int index = 0; index < keySums.length; index++) {
+                int number = file.shards().get(index);
                 Shard shard = shard(number);
+                shard.keySum -= keySums[index];
                 shard.frozen = remaining.get(number);
                 shard.table = shard.frozen ? shard.table : new DifferenceTable(tableBits);
             }
@@ -259,6 +277,7 @@ public final class Summary {
         ByteBuffer stored = block.content().duplicate();
         Shard shard = shard(block.id());
         digests.add(Packer.readSized(stored), false);
+        shard.keySum += stored.getLong();
         shard.table.add(stored, 1);
         FileRecord.readList(stored, () -> MisplacedKey.read(stored)).forEach(shard::note);
         // Copies, since a slice would keep the whole of a large read in memory.
@@ -285,7 +304,7 @@ public final class Summary {
             }
             Shard shard = shards[number];
             if (shard != null) {
-                Packer out = new Packer().sized(range.stored(number));
+                Packer out = new Packer().sized(range.stored(number)).word(shard.keySum);
                 shard.table.write(bits, out);
                 FileRecord.writeList(List.copyOf(shard.misplaced), out, key -> key.write(out));
                 FileRecord.writeList(shard.pages, out, out::sized);
@@ -302,6 +321,11 @@ public final class Summary {
         return IntStream.range(shard * BUCKETS, (shard + 1) * BUCKETS)
                 .mapToObj(digests()::digest)
                 .reduce(Digest.EMPTY, Digest::plus);
+    }
+
+    /** The sum, modulo 2^64, of the fingerprint and the {@link RowBatch#factorsChecksum} of each of a shard's rows. */
+    long keySum(int shard) {
+        return shard(shard).keySum;
     }
 
     public long rows() {

@@ -1,5 +1,7 @@
 package shardproof.reconcile;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.workstore.Block;
 import shardproof.workstore.Draft;
@@ -44,33 +47,41 @@ public final class Uniqueness {
     /** The first few repeated values, as they are stored. */
     private final Set<Long> firstRepeats = new TreeSet<>();
 
-    private final RepeatSearch search = new RepeatSearch(this::noteRepeat);
-    private long rows;
+    private final RepeatSearch search;
     private long repeats;
 
     /**
      * What a slice of a shard holds.
      *
-     * @param rows the fingerprints seen, by which the caller checks that slices and runs left none out
-     * @param repeats how many of them had been seen before
+     * @param distinct the different fingerprints
+     * @param repeats the further copies of those
+     * @param keySum the sum of all of them, modulo 2^64
      * @param repeated the first of those, if there are any
      * @param runs the numbers of the runs that hold every repeated fingerprint; null if they were not looked for
      */
     public record Finding(
-            long rows,
+            long distinct,
             long repeats,
+            long keySum,
             @Nullable Ref repeated,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             List<Integer> runs) {
-        public Finding(long rows, long repeats, @Nullable Ref repeated) {
-            this(rows, repeats, repeated, null);
+        /** The caller holds this against the scans' count, which so vouches for the number of repeats too. */
+        public long rows() {
+            return distinct + repeats;
+        }
+
+        /** Makes the sum comparable with a {@link Summary#keySum}. */
+        public Finding withFactors(long checksum) {
+            return new Finding(distinct, repeats, keySum + rows() * checksum, repeated, runs);
         }
     }
 
     private Uniqueness(int mostNamed, int rotation) {
         this.mostNamed = mostNamed;
         this.rotation = rotation;
+        search = new RepeatSearch(this::noteRepeat, rotation);
     }
 
     /** How many repeated fingerprints are enough to pass the cap, though some of them belong to different keys. */
@@ -188,8 +199,9 @@ public final class Uniqueness {
                 .search(own, copies, slice.share(shardRows), Slice.ALL, budgetBytes);
         Finding found = searched.finding(scratch);
         return new Finding(
-                found.rows(),
+                found.distinct(),
                 found.repeats(),
+                found.keySum(),
                 found.repeated(),
                 found.repeats() <= MOST_TRACED ? searched.trace(own, copies) : null);
     }
@@ -253,13 +265,17 @@ public final class Uniqueness {
             int groups = last - first + 1;
             int bins = Math.clamp(partRows / BIN_ROWS, 1, groups);
             int groupsPerBin = Math.ceilDiv(groups, Integer.highestOneBit(bins));
+            int[] binOfGroup = IntStream.range(0, groups)
+                    .map(group -> group / groupsPerBin)
+                    .toArray();
             for (int pass = 0; pass < passes; pass++) {
                 int remainder = pass;
                 search.begin(Math.ceilDiv(groups, groupsPerBin), (int) ((long) partRows * groupsPerBin / groups));
                 SourceIndex.Sink sink = (segment, values, size) -> {
                     int kept = passes == 1 ? size : keep(values, size, passes, remainder);
-                    rows += kept;
-                    search.add((segment.group - first) / groupsPerBin, values, kept);
+                    int bin = (segment.group - first) / groupsPerBin;
+                    checkState(bin == binOfGroup[segment.group - first], "equal keys were dealt into different bins");
+                    search.add(bin, values, kept);
                 };
                 scratch.readAhead()
                         .forEach(
@@ -276,7 +292,12 @@ public final class Uniqueness {
     private Finding finding(Scratch scratch) throws IOException {
         Packer out = new Packer();
         named.forEach(out::word);
-        return new Finding(rows, repeats, named.isEmpty() ? null : scratch.put(List.of(new Block(0, out.content()))));
+        return new Finding(
+                search.distinct(),
+                repeats,
+                search.sum(),
+                named.isEmpty() ? null : scratch.put(List.of(new Block(0, out.content()))),
+                null);
     }
 
     /** Moves the values with that remainder to the front, and returns their number. */

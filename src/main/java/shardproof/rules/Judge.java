@@ -85,7 +85,7 @@ public final class Judge {
      * @param listed the digest of the files listed, on both sides
      * @param scanned the digest of the files whose results were added up
      * @param scannedSourceRows the source rows that the scans counted
-     * @param fingerprints the source keys checked for repeats
+     * @param keys the source keys checked for repeats
      * @param scannedArchiveRows the rows of all shards that the archive's scans counted
      * @param mergedArchiveRows the rows of all shards in the archive's merged digests
      */
@@ -93,7 +93,7 @@ public final class Judge {
             Digest listed,
             Digest scanned,
             long scannedSourceRows,
-            long fingerprints,
+            Searched keys,
             long scannedArchiveRows,
             long mergedArchiveRows) {
 
@@ -101,9 +101,14 @@ public final class Judge {
         public boolean isComplete(long sourceRows) {
             return scanned.equals(listed)
                     && sourceRows == scannedSourceRows
-                    && fingerprints == scannedSourceRows
+                    && keys.count() == scannedSourceRows
                     && mergedArchiveRows == scannedArchiveRows;
         }
+    }
+
+    /** The fingerprints that were searched for repeats: how many, their sum, and how many had been seen before. */
+    public record Searched(long count, long sum, long repeats) {
+        public static final Searched NONE = new Searched(0, 0, 0);
     }
 
     /**
@@ -234,6 +239,11 @@ public final class Judge {
         }
         if (sides.unequal() > 0 || facts.differs() || drilled.repeats() != sides.repeats()) {
             return inconsistent("the digests disagree, but the join found no offending key");
+        }
+        // The sides hold the same rows, and so the same keys.
+        Searched keys = facts.coverage().keys();
+        if (keys.sum() != sides.archiveKeySum() || keys.repeats() != sides.repeats()) {
+            return inconsistent("the keys that were searched for repeats are not those of the archive");
         }
         return Ruling.of(Verdict.VERIFIED, null);
     }

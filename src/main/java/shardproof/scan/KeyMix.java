@@ -2,6 +2,7 @@ package shardproof.scan;
 
 import static shardproof.format.RowReader.BATCH_ROWS;
 
+import java.nio.LongBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import shardproof.format.ColumnValues;
@@ -9,8 +10,9 @@ import shardproof.row.ColumnType;
 import shardproof.row.ColumnVector;
 
 /**
- * Gives each key its bucket and its fingerprint, by two mixes that spread keys evenly over 64 bits. No verdict rests on
- * them: a collision only costs time. The fingerprint's factors are secret, so nobody who writes rows can aim at one.
+ * Gives each key its bucket and its fingerprint, by two mixes that spread keys evenly over 64 bits. A collision only
+ * costs time, and the fingerprint's factors are secret, so nobody who writes rows can aim at one. A wrong fingerprint could hide a
+ * repeated key, so the two sides' fingerprints are added up and compared.
  *
  * <p>A bucket's top eight bits follow the first key column, which usually names the directory, and the low four follow
  * the order of a UUID in the second. So a file of one directory, or a sorted one, touches few buckets.
@@ -38,6 +40,16 @@ final class KeyMix {
     KeyMix(long left, long right) {
         this.left = left;
         this.right = right;
+    }
+
+    static KeyMix of(Secrets secrets) {
+        LongBuffer factors = secrets.words("fingerprint", 2);
+        return new KeyMix(factors.get() | 1, factors.get());
+    }
+
+    /** A checksum of the factors as they are now. */
+    long factorsChecksum() {
+        return fold(fold(left, GOLDEN_RATIO) ^ right, GOLDEN_RATIO);
     }
 
     /** Adds each key's bucket to its cell, and writes its fingerprint. Takes its first column, and the {@code others}. */

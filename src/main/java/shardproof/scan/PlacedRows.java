@@ -66,6 +66,11 @@ final class PlacedRows implements RowBatch {
         size = count;
     }
 
+    @Override
+    public long factorsChecksum() {
+        return keyMix.factorsChecksum();
+    }
+
     /** Lets go of a file's dictionaries. */
     void release() {
         batch = null;

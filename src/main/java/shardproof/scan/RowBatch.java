@@ -26,6 +26,14 @@ public interface RowBatch {
     /** Each row's 64 evenly spread bits that depend on the key alone. */
     long[] keyFingerprints();
 
+    /**
+     * A checksum of the factors that gave the fingerprints. A scanner with wrong factors that reads the same rows on both
+     * sides leaves the sums of the fingerprints equal, so this is added to those sums for each row.
+     */
+    default long factorsChecksum() {
+        return 0;
+    }
+
     /** Whether any row of the batch is {@link #misplaced}. */
     boolean anyMisplaced();
 

@@ -3,7 +3,6 @@ package shardproof.scan;
 import static shardproof.format.RowReader.BATCH_ROWS;
 
 import com.google.common.primitives.Ints;
-import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -135,7 +134,10 @@ public final class RowScanner implements AutoCloseable {
         RangeBounds bounds = job.rangeBounds();
         range = bounds == null
                 ? null
-                : new RangeFilter(bounds, job.columns().get(bounds.column()).type());
+                : new RangeFilter(
+                        bounds,
+                        Objects.requireNonNull(job.rangeBounds()),
+                        job.columns().get(bounds.column()).type());
         columns = job.columns();
         names = Column.names(columns);
         keyColumns = job.key().stream().mapToInt(names::indexOf).toArray();
@@ -148,10 +150,14 @@ public final class RowScanner implements AutoCloseable {
                 hash.countDefaultAsAbsent(index, columns.get(index));
             }
         }
-        LongBuffer factors = secrets.words("fingerprint", 2);
-        keyMix = new KeyMix(factors.get() | 1, factors.get());
+        keyMix = KeyMix.of(secrets);
         laterKeys = new ColumnVector[keyColumns.length - 1];
         rows = new PlacedRows(keyColumns.length, columns.size(), keyMix);
+    }
+
+    /** The {@link RowBatch#factorsChecksum} of a sound scanner. */
+    public static long factorsChecksum(byte[] hashKey) {
+        return KeyMix.of(new Secrets(hashKey)).factorsChecksum();
     }
 
     /** From now on, files may hold any columns besides the job's. */

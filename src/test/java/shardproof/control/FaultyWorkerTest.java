@@ -8,6 +8,7 @@ import static shardproof.control.Site.offenders;
 import static shardproof.control.Site.reason;
 import static shardproof.control.Site.source;
 import static shardproof.control.Site.verdicts;
+import static shardproof.reconcile.Verdict.MISMATCH;
 import static shardproof.reconcile.Verdict.REFUSED;
 import static shardproof.reconcile.Verdict.VERIFIED;
 
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -136,9 +138,44 @@ class FaultyWorkerTest extends OnSite {
     @Test
     void aCheckThatLeavesOutFingerprintsIsRefused() {
         editResults(
-                CompareResult.Checked.class, checked -> new CompareResult.Checked(new Uniqueness.Finding(5, 0, null)));
+                CompareResult.Checked.class,
+                checked -> new CompareResult.Checked(
+                        new Uniqueness.Finding(5, 0, checked.finding().keySum(), null, null)));
 
         assertThat(verdicts(site.verify())).containsOnly(REFUSED);
+    }
+
+    @Test
+    void aCheckOfOtherFingerprintsThanTheArchivesIsRefused() {
+        editResults(
+                CompareResult.Checked.class,
+                checked -> new CompareResult.Checked(checked.finding().withFactors(1)));
+
+        assertThat(verdicts(site.verify())).containsOnly(REFUSED);
+    }
+
+    @Test
+    void aRepeatThatTheCheckForgetsIsRefused() throws IOException {
+        site.writeBoth(1, List.of(Row.of(1, 1), Row.of(1, 1)));
+        editResults(
+                CompareResult.Checked.class,
+                checked -> new CompareResult.Checked(new Uniqueness.Finding(
+                        checked.finding().distinct(), 0, checked.finding().keySum(), null, null)));
+
+        assertThat(verdicts(site.verify())).containsExactly(VERIFIED, REFUSED, VERIFIED);
+    }
+
+    @Test
+    void aRepeatThatOneJoinForgetsIsFoundByTheSecond() throws IOException {
+        site.writeBoth(1, List.of(Row.of(1, 1), Row.of(1, 1)));
+        var first = new AtomicBoolean(true);
+        editResults(
+                CompareResult.Joined.class,
+                joined -> first.getAndSet(false)
+                        ? new CompareResult.Joined(OffenderList.EMPTY, Map.of(), joined.sums())
+                        : joined);
+
+        assertThat(verdicts(site.verify())).containsExactly(VERIFIED, MISMATCH, VERIFIED);
     }
 
     @Test
@@ -174,8 +211,8 @@ class FaultyWorkerTest extends OnSite {
     void aRepeatThatTheJoinDoesNotMeetIsRefused() {
         editResults(
                 CompareResult.Checked.class,
-                checked -> new CompareResult.Checked(
-                        new Uniqueness.Finding(checked.finding().rows(), 1, null)));
+                checked -> new CompareResult.Checked(new Uniqueness.Finding(
+                        checked.finding().rows() - 1, 1, checked.finding().keySum(), null, null)));
 
         assertThat(verdicts(site.verify())).containsOnly(REFUSED);
     }

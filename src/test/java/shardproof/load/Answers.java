@@ -223,8 +223,9 @@ record Answers(
                 .boxed()
                 .toList();
         return new CompareResult.Checked(new Uniqueness.Finding(
-                share(task.shardRows(), task.slice()),
+                share(task.shardRows(), task.slice()) - repeats,
                 repeats,
+                0,
                 repeats == 0 ? null : ref(List.of(task.shard(), task.slice()), repeats, 1),
                 runs));
     }

@@ -36,7 +36,9 @@ class ComparerTest {
     void equalSidesNeedNoJoinWhateverOtherShardsHold() throws IOException {
         archive.addAll(List.of(One.hashed(CELL - 1, 1, 1), One.hashed(CELL + BUCKETS, 1, 1)));
 
-        assertThat(compare()).isEqualTo(Comparison.summary(Rows.digest(source), Rows.digest(source), 0, 0, 0));
+        long keySum = source.stream().mapToLong(One::fingerprint).sum();
+        assertThat(compare())
+                .isEqualTo(new Comparison(Rows.digest(source), Rows.digest(source), 0, 0, 0, keySum, List.of()));
     }
 
     @Test

@@ -17,7 +17,7 @@ class RepeatSearchTest {
     void itTellsExactlyWhatASetWouldRefuse(long varyingBits) {
         Random random = new Random(varyingBits);
         Multiset<Long> told = HashMultiset.create();
-        RepeatSearch search = new RepeatSearch(told::add);
+        RepeatSearch search = new RepeatSearch(told::add, 0);
         for (int round = 0; round < 40; round++) {
             Set<Long> seen = new HashSet<>();
             Multiset<Long> due = HashMultiset.create();

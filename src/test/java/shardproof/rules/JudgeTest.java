@@ -39,6 +39,8 @@ class JudgeTest {
     private long misplacedRows;
     private int unequal;
     private int repeats;
+    private int lostRepeats;
+    private long keySum;
     private @Nullable Digest released;
     private @Nullable OwedRows owed;
     private Judge.Drilled drilled = Judge.Drilled.NOTHING;
@@ -52,6 +54,14 @@ class JudgeTest {
     void aFaultRefusesAndIsNamed() {
         faults = List.of(new Refusal(Code.ROW_COUNT, "a: bad"), new Refusal(Code.NULL_KEY, "b: worse"));
         assertThat(decide()).isEqualTo(new Judge.Ruling(REFUSED, Code.ROW_COUNT, "a: bad; b: worse"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "0, 1"})
+    void theSearchedKeysMustBeTheArchivesAndEachRepeatMustReachTheComparison(long sum, int lost) {
+        keySum = sum;
+        lostRepeats = lost;
+        assertRefused("searched for repeats");
     }
 
     @Test
@@ -251,7 +261,13 @@ class JudgeTest {
         return new Judge.Facts(
                 faults,
                 objections,
-                new Judge.Coverage(FILES, scanned, scannedSourceRows, fingerprints, 30, mergedArchiveRows),
+                new Judge.Coverage(
+                        FILES,
+                        scanned,
+                        scannedSourceRows,
+                        new Judge.Searched(fingerprints, keySum, repeats + lostRepeats),
+                        30,
+                        mergedArchiveRows),
                 Comparison.summary(source, archive, misplacedRows, unequal, repeats),
                 released,
                 remaining,

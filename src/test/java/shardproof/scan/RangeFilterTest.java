@@ -1,6 +1,7 @@
 package shardproof.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Lists;
@@ -10,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.job.RangeBounds;
@@ -41,7 +43,7 @@ class RangeFilterTest {
                 RangeBounds bounds = new RangeBounds(
                         0, from < 0 ? null : values.get(from), before == count ? null : values.get(before));
                 boolean[] outside = new boolean[count + 1];
-                assertThat(new RangeFilter(bounds, type).markOutside(vector, outside))
+                assertThat(new RangeFilter(bounds, bounds, type).markOutside(vector, outside))
                         .isEqualTo(count + 1 - before + Math.max(from, 0));
                 for (int row = 0; row <= count; row++) {
                     assertThat(outside[row]).isEqualTo(row < from || row >= before);
@@ -51,13 +53,25 @@ class RangeFilterTest {
         }
     }
 
+    @Test
+    void aBoundThatDiffersFromItsCopyLeavesNoRowOut() {
+        ColumnVector seven = new ColumnVector(ColumnType.INT, 1);
+        seven.repeat(Values.parse(ColumnType.INT, "7"), 1);
+        var sound = new RangeBounds(0, Values.parse(ColumnType.INT, "1"), null);
+        var flipped = new RangeBounds(0, Values.parse(ColumnType.INT, "9"), null);
+
+        assertThatIllegalStateException()
+                .isThrownBy(() -> new RangeFilter(flipped, sound, ColumnType.INT).markOutside(seven, new boolean[1]));
+    }
+
     private static void everySubsetHasItsExtent(
             ColumnType type, List<byte[]> values, RangeBounds bounds, int from, int before) {
         var random = new Random(47);
         for (Set<Integer> subset : Sets.powerSet(ContiguousSet.closedOpen(0, values.size()))) {
             List<Integer> shuffled = new ArrayList<>(subset);
             Collections.shuffle(shuffled, random);
-            List<RangeFilter> threads = List.of(new RangeFilter(bounds, type), new RangeFilter(bounds, type));
+            List<RangeFilter> threads =
+                    List.of(new RangeFilter(bounds, bounds, type), new RangeFilter(bounds, bounds, type));
             List<List<Integer>> batches = Lists.partition(shuffled, 1 + random.nextInt(values.size()));
             for (List<Integer> batch : batches) {
                 ColumnVector vector = new ColumnVector(type, batch.size() + 1);

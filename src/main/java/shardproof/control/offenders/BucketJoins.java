@@ -119,7 +119,7 @@ final class BucketJoins {
                 shard,
                 scans.summaries(),
                 archive.summariesOf(shard),
-                compared.source().repeats() > 0);
+                compared.source().keys().repeats() > 0);
         return sides.failures()
                 .watch(session.run(task))
                 .thenCompose(buckets -> {

@@ -17,6 +17,7 @@ import shardproof.control.tasks.Session;
 import shardproof.reconcile.Collisions;
 import shardproof.reconcile.Slice;
 import shardproof.reconcile.Uniqueness;
+import shardproof.rules.Judge;
 import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
 import shardproof.task.ScanResult;
@@ -36,8 +37,8 @@ record KeyCheck(Session session, TaskFailures failures, int shard, ScanStage.Sca
     /** With more checks than this, the runs are regrouped first. Their requests would grow as the square of the rows. */
     private static final int MOST_DIRECT_CHECKS = 2 * CHECKS;
 
-    /** Of so many {@code fingerprints}, {@code count} had been seen before. The objects {@code first} name the first of them. */
-    record Repeats(long fingerprints, long count, List<Ref> first) {}
+    /** The objects {@code first} name the first of the repeats. */
+    record Repeats(Judge.Searched keys, List<Ref> first) {}
 
     /** The runs that some checks read, and the packs of their indexes. */
     private record Input(List<Ref> runs, List<Ref> packs) {}
@@ -94,30 +95,35 @@ record KeyCheck(Session session, TaskFailures failures, int shard, ScanStage.Sca
      * scanned, spares a clean run its drill-down.
      */
     private CompletableFuture<Repeats> withoutCollisions(List<Uniqueness.Finding> slices) {
-        var found = new Repeats(
+        var keys = new Judge.Searched(
                 slices.stream().mapToLong(Uniqueness.Finding::rows).sum(),
-                slices.stream().mapToLong(Uniqueness.Finding::repeats).sum(),
+                slices.stream().mapToLong(Uniqueness.Finding::keySum).sum(),
+                slices.stream().mapToLong(Uniqueness.Finding::repeats).sum());
+        var found = new Repeats(
+                keys,
                 slices.stream()
                         .flatMap(slice -> Stream.ofNullable(slice.repeated()))
                         .toList());
-        if (!Collisions.couldExplain(found.count(), found.fingerprints())) {
+        if (!Collisions.couldExplain(keys.repeats(), keys.count())) {
             return completedFuture(found);
         }
         return failures.all(slices.stream()
                         .filter(slice -> slice.repeats() > 0)
-                        .map(this::hasOnlyCollisions)
+                        .flatMap(slice -> Stream.of(hasOnlyCollisions(slice, 1), hasOnlyCollisions(slice, 2)))
                         .toList())
-                .thenApply(
-                        settled -> settled.contains(false) ? found : new Repeats(found.fingerprints(), 0, List.of()));
+                .thenApply(settled -> settled.contains(false)
+                        ? found
+                        : new Repeats(new Judge.Searched(keys.count(), keys.sum(), 0), List.of()));
     }
 
-    private CompletableFuture<Boolean> hasOnlyCollisions(Uniqueness.Finding slice) {
+    /** It takes two reads, since one misread key would make a doubled key look like two. */
+    private CompletableFuture<Boolean> hasOnlyCollisions(Uniqueness.Finding slice, int read) {
         var task = new CompareTask.CountCollisions(
                 shard,
                 withRepeats(slice).stored(),
                 Stream.ofNullable(slice.repeated()).toList());
         return session.scans
-                .watchSecondRead(shard, session.run(shard, task, task))
+                .watchSecondRead(shard, session.run(shard, task, List.of(task, read)))
                 .thenApply(counted -> counted.collisions() == slice.repeats());
     }
 

@@ -107,13 +107,15 @@ public record ScanStage(
     /**
      * A shard's source.
      *
-     * @param fingerprints how many keys were checked for repeats
-     * @param repeats how many of those had been seen before
-     * @param repeated the objects that name the first of them
+     * @param repeated the objects that name the first of the repeats among the {@code keys}
      * @param summaries add up to those of its scans
      */
-    public record Source(Scans scans, long fingerprints, long repeats, List<Ref> repeated, List<Ref> summaries) {
-        public static final Source NONE = new Source(Scans.NONE, 0, 0, List.of(), List.of());
+    public record Source(Scans scans, Judge.Searched keys, List<Ref> repeated, List<Ref> summaries) {
+        public static final Source NONE = new Source(Scans.NONE, Judge.Searched.NONE, List.of(), List.of());
+
+        public long fingerprints() {
+            return keys.count();
+        }
     }
 
     /** The merged summary of a group of scans, for the shards from {@code fromShard} to before {@code toShard}. */
@@ -156,9 +158,7 @@ public record ScanStage(
             CompletableFuture<KeyCheck.Repeats> keys = new KeyCheck(session, failures, shard, scans).run();
             CompletableFuture<List<Ref>> sums = new SummaryMerges(session, failures).ofSource(shard, scans);
             return keys.thenCombine(
-                    sums,
-                    (found, summaries) ->
-                            new Source(scans, found.fingerprints(), found.count(), found.first(), summaries));
+                    sums, (found, summaries) -> new Source(scans, found.keys(), found.first(), summaries));
         });
     }
 
@@ -185,7 +185,7 @@ public record ScanStage(
                 shard,
                 source.summaries(),
                 archive.summariesOf(shard),
-                source.repeats(),
+                source.keys().repeats(),
                 source.repeated(),
                 session.job.offenderCap());
         return failures.watch(session.run(shard, task, task)).thenApply(CompareResult.Compared::comparison);
@@ -234,7 +234,7 @@ public record ScanStage(
                 listing.digest(FileRole.ARCHIVE).plus(listedSource),
                 archive.files().plus(source.scans().files()),
                 source.scans().sum(ScanResult.Scanned::rows),
-                source.fingerprints(),
+                source.keys(),
                 archive.rows(),
                 archive.merged().stream().mapToLong(sum -> sum.result().rows()).sum());
     }

@@ -184,16 +184,32 @@ public record DrillDown(Session session, TaskFailures failures, ScanStage.Scans 
                 .thenApply(found -> progress.afterAttempt(found.leads()));
     }
 
+    /** Nothing else vouches for a join that lets a shard pass, so such a join is made twice. */
     private CompletableFuture<Progress> join(Progress progress, List<Written> records, List<Ref> packs) {
         Subject subject = progress.subject();
+        return join(subject, records, packs)
+                .thenCompose(first -> mayPass(subject, first)
+                        ? join(subject, records, packs)
+                        : CompletableFuture.completedFuture(first))
+                .thenApply(parts -> afterJoin(progress, parts));
+    }
+
+    /** A top-up passes if each of its keys is extra, since it joins them without their source. */
+    private static boolean mayPass(Subject subject, List<CompareResult.Joined> parts) {
+        return subject.comparison().unequal() == 0
+                && parts.stream()
+                        .flatMap(part -> part.totals().entrySet().stream())
+                        .allMatch(total -> total.getKey() == Offender.Kind.EXTRA || total.getValue() == 0);
+    }
+
+    private CompletableFuture<List<CompareResult.Joined>> join(
+            Subject subject, List<Written> records, List<Ref> packs) {
         int cap = session.job.offenderCap();
         List<Join.Input> inputs = records.stream().map(Written::input).toList();
         long bytes = records.stream().mapToLong(Written::bytes).sum();
         return failures.all(slices(bytes, LEAST_JOIN_BYTES).stream()
-                        .map(slice ->
-                                session.run(new CompareTask.Join(subject.shard(), bytes, inputs, slice, cap, packs)))
-                        .toList())
-                .thenApply(parts -> afterJoin(progress, parts));
+                .map(slice -> session.run(new CompareTask.Join(subject.shard(), bytes, inputs, slice, cap, packs)))
+                .toList());
     }
 
     /** As many joins as each has megabytes: every one of them opens every input. */

@@ -47,16 +47,20 @@ import shardproof.workstore.Scratch;
 /** The tasks that work on what scans have left in scratch. */
 public record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evidence) {
     CompareResult.Checked checkUnique(CompareTask.CheckUnique task) throws IOException {
+        return new CompareResult.Checked(findRepeats(task).withFactors(context.factorsChecksum()));
+    }
+
+    private Uniqueness.Finding findRepeats(CompareTask.CheckUnique task) throws IOException {
         List<Ref> runs = task.runs();
         long rows = task.shardRows();
         long budget = context.budgetBytes;
         scratch.unpack(task.packs(), Set.copyOf(runs), budget / 4);
         if (!Uniqueness.tooScattered(scratch, runs, rows, task.slice(), budget)) {
-            return new CompareResult.Checked(Uniqueness.check(scratch, runs, rows, task.slice(), task.cap(), budget));
+            return Uniqueness.check(scratch, runs, rows, task.slice(), task.cap(), budget);
         }
         try (SpillDirectory own = context.newOwnDisk()) {
-            return new CompareResult.Checked(Uniqueness.gatherAndCheck(
-                    scratch, runs, rows, task.slice(), task.cap(), budget, own.scratch, task.regrouped()));
+            return Uniqueness.gatherAndCheck(
+                    scratch, runs, rows, task.slice(), task.cap(), budget, own.scratch, task.regrouped());
         }
     }
 

@@ -1,17 +1,21 @@
 package shardproof.worker.runtime;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Reply;
 import shardproof.api.Request;
+import shardproof.common.Json;
 import shardproof.common.Refusal;
 import shardproof.format.Meanings;
 import shardproof.input.Input;
@@ -84,6 +88,9 @@ public final class TaskContext {
     private final Store workStore;
     private final TaskContext whole;
 
+    /** Both sides are cut by the range, so nothing else would show that it is wrong. */
+    private final String rangeSha256;
+
     /** A map can be large, so it stays only as long as one of the job's scanners does. */
     private WeakReference<ShardRule> rule = new WeakReference<>(null);
 
@@ -102,6 +109,7 @@ public final class TaskContext {
         whole = this;
         counters = new ProgressCounters();
         job = context.context().job();
+        rangeSha256 = Json.sha256(Collections.singletonList(job.range()));
         scanners = allScanners.new Pool(job.columns().size(), this::newScanner);
         this.store = store.withProfiles(job.profiles());
         workStore = store;
@@ -137,6 +145,7 @@ public final class TaskContext {
         counters = whole.counters;
         scanners = whole.scanners;
         job = whole.job;
+        rangeSha256 = whole.rangeSha256;
         this.store = store;
         workStore = whole.workStore;
         writeProbe = whole.writeProbe;
@@ -265,8 +274,15 @@ public final class TaskContext {
     }
 
     private RowScanner newScanner() throws IOException {
+        checkState(
+                Json.sha256(Collections.singletonList(job.range())).equals(rangeSha256),
+                "the job's range has changed in this worker's memory");
         return new RowScanner(
                 job, rule(), context.context().hashKeyBytes(), context.context().slots(), Meanings.TODAY);
+    }
+
+    public long factorsChecksum() {
+        return RowScanner.factorsChecksum(context.context().hashKeyBytes());
     }
 
     public void giveBack(RowScanner scanner) {
