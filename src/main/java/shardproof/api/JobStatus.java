@@ -25,6 +25,7 @@ import shardproof.reconcile.Verdict;
  * @param lastAudit the last one that has ended, wherever it read and whatever it found; in an audit's result, that audit
  * @param erasures those that are still open
  * @param unmappedRows under {@code unmapped: ignore}, the rows of the archive that belong to no shard
+ * @param advice what to do about these shards, worst first
  */
 public record JobStatus(
         String job,
@@ -44,7 +45,8 @@ public record JobStatus(
         @Nullable String auditedAt,
         @Nullable Audit lastAudit,
         @Nullable List<OpenErasure> erasures,
-        @Nullable Long unmappedRows) {
+        @Nullable Long unmappedRows,
+        @Nullable List<Advice> advice) {
 
     /**
      * An audit that has ended.
@@ -77,11 +79,17 @@ public record JobStatus(
             @Nullable String reason) {}
 
     public JobStatus withAudits(@Nullable String passedAt, @Nullable Audit last) {
-        return copy(job, shards, warnings, passedAt, last, erasures, unmappedRows);
+        return copy(job, shards, warnings, passedAt, last, erasures, unmappedRows, advice);
     }
 
     public JobStatus withUnmappedRows(long rows) {
-        return copy(job, shards, warnings, auditedAt, lastAudit, erasures, rows);
+        return copy(job, shards, warnings, auditedAt, lastAudit, erasures, rows, advice);
+    }
+
+    /** With the advice that fits its shards as they now are. */
+    public JobStatus withAdvice() {
+        return copy(
+                job, shards, warnings, auditedAt, lastAudit, erasures, unmappedRows, Advice.of(shards, doubt != null));
     }
 
     /** With these after its own. */
@@ -89,7 +97,7 @@ public record JobStatus(
         List<String> all = warnings == null
                 ? more
                 : Stream.concat(warnings.stream(), more.stream()).toList();
-        return copy(job, shards, all.isEmpty() ? null : all, auditedAt, lastAudit, erasures, unmappedRows);
+        return copy(job, shards, all.isEmpty() ? null : all, auditedAt, lastAudit, erasures, unmappedRows, advice);
     }
 
     public JobStatus withShards(List<ShardStatus> others) {
@@ -97,11 +105,11 @@ public record JobStatus(
     }
 
     public JobStatus with(String name, List<ShardStatus> others) {
-        return copy(name, others, warnings, auditedAt, lastAudit, erasures, unmappedRows);
+        return copy(name, others, warnings, auditedAt, lastAudit, erasures, unmappedRows, advice);
     }
 
     public JobStatus withErasures(List<OpenErasure> found) {
-        return copy(job, shards, warnings, auditedAt, lastAudit, found, unmappedRows);
+        return copy(job, shards, warnings, auditedAt, lastAudit, found, unmappedRows, advice);
     }
 
     private JobStatus copy(
@@ -111,7 +119,8 @@ public record JobStatus(
             @Nullable String auditedAt,
             @Nullable Audit lastAudit,
             @Nullable List<OpenErasure> erasures,
-            @Nullable Long unmappedRows) {
+            @Nullable Long unmappedRows,
+            @Nullable List<Advice> advice) {
         return new JobStatus(
                 job,
                 shards,
@@ -130,7 +139,8 @@ public record JobStatus(
                 auditedAt,
                 lastAudit,
                 erasures,
-                unmappedRows);
+                unmappedRows,
+                advice);
     }
 
     /**

@@ -53,7 +53,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
 
     <R> R read(Request.Read<R> any) {
         Object reply = switch (any) {
-            case Request.Status request -> status(request);
+            case Request.Status request -> status(request).withAdvice();
             case Request.Documents request -> documents(request);
             case Request.AuditRecord request -> auditRecord(request.name());
             case Request.History request -> new JobHistory(ledger, evidence).page(request);
@@ -196,6 +196,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
                     null,
                     null,
                     null,
+                    null,
                     null);
         }
         boolean sameJob = job.equals(state.job());
@@ -224,6 +225,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
                 shards.isEmpty() ? List.of() : state.strays().paths(),
                 state.strays().count(),
                 state.counters(),
+                null,
                 null,
                 null,
                 null,

@@ -41,7 +41,7 @@ final class SampleJob implements Function<Request<?>, Object> {
     public Object apply(Request<?> request) {
         return switch (request) {
             case Request.Overview _ -> as(Reply.Deployment.class, deployment());
-            case Request.Status status -> as(JobStatus.class, status(status));
+            case Request.Status status -> as(JobStatus.class, status(status)).withAdvice();
             case Request.History history ->
                 new Reply.Events(Collections.nCopies(
                         events, new Event("2027-01-05T10:00:00Z", history.shard(), 1, "VOID", "ana", null, MARKUP)));

@@ -93,7 +93,7 @@ class StatusPageOnClusterTest {
         run("verify").expect(1);
         visit(0);
         browser.awaitText("#shard", "Offending keys");
-        assertThat(browser.find("#shard").getText()).contains("without an equal copy in the archive: 1. Keep them.");
+        assertThat(browser.find("#shard").getText()).contains("have no equal copy in the archive. Keep them.");
         assertThat(browser.count("#shard td .alarm")).isOne();
         assertThat(browser.find("#shard td:has(.alarm)").getText()).contains("\"7\"", "keep this row");
         assertThat(browser.find("#shard").getText()).contains("the archive has an equal copy");

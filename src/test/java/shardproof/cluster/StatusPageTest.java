@@ -6,6 +6,7 @@ import static shardproof.cluster.SampleJob.fields;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
@@ -97,17 +98,18 @@ class StatusPageTest {
 
         assertThat(browser.find("#count-ever-released").getText()).isEqualTo("3");
         assertThat(browser.find("#count-released").getText()).isEqualTo("17");
-        assertThat(browser.find("#legend").getText()).contains("Delete only the source files that release prints");
+        assertThat(browser.find("#findings").getText()).contains("Delete only the source files that release prints");
         assertThat(browser.count(
                         "#grid .VOID.ever-released, #grid .MISMATCH.ever-released, #grid .VERIFIED.ever-released"))
                 .isEqualTo(3);
         assertThat(browser.find("#grid .MISMATCH").getCssValue("background-color"))
                 .isNotEqualTo(browser.find("#grid .VERIFIED").getCssValue("background-color"));
         assertThat(browser.find("#findings .alarm").getText()).contains("not found in the archive: shard 1.");
-        assertThat(browser.find("#findings").getText()).contains("must stay: shard 2.", "not VERIFIED since: shard 0.");
-        assertThat(browser.open(2)).contains("files that no release covers");
+        assertThat(browser.find("#findings").getText())
+                .contains("after the release: shard 2. Keep them", "not VERIFIED since: shard 0.");
+        assertThat(browser.open(2)).contains("Source files came after the release. Keep them");
         assertThat(browser.open(3)).contains("Released files not yet deleted\n7");
-        assertThat(browser.open(1)).contains("its source may be gone");
+        assertThat(browser.open(1)).contains("Their source may be gone");
         assertThat(browser.find("#obligations").getText()).contains("release", "1,200", "unproved", "7f");
         assertThat(browser.count("#shard h2 .badge:not(.MISMATCH)")).isZero();
         browser.keepPicture("released");
@@ -138,8 +140,9 @@ class StatusPageTest {
         visit(0, "");
 
         assertThat(browser.cell(0).getDomAttribute("class")).isEqualTo("alarmed ever-released");
-        assertThat(browser.find("#findings .alarm").getText())
-                .contains("Stop deleting the source of shard 0", "keep the <b>source</b>");
+        assertThat(browser.find("#findings .alarm").getText()).contains("shard 0. Stop deleting the source");
+        assertThat(browser.find("#findings").getText()).contains("keep the <b>source</b>");
+        assertThat(browser.count("#other-alarms:not([hidden])")).isZero();
         assertThat(browser.find("#notes").getText())
                 .contains(
                         "covered 3 of 150 shards",
@@ -154,6 +157,27 @@ class StatusPageTest {
                 .doesNotContain("not yet deleted", "Download");
         browser.keepPicture("alarm");
         assertThat(browser.open(3)).contains("not yet deleted", "Download");
+    }
+
+    @Test
+    void anotherJobsAlarmShowsWithoutOpeningTheListOfJobs() {
+        visit(0, "");
+        browser.find("#job option[value='" + SampleJob.LARGE + "']").click();
+
+        assertThat(browser.find("#other-alarms:not([hidden]) a").getText()).isEqualTo(SampleJob.NAME);
+    }
+
+    @Test
+    void rowsThatAreBackAfterAnAcceptedLossAreNotToBeDeleted() {
+        job.shards.put(0, fields("""
+                {"verdict": "MISMATCH", "released": true, "releases": 1,
+                 "obligations": [{"id": "7f", "kind": "release", "rows": 20, "rowsAfterErasures": 10, "home": "/a/", "state": "unproved"}]}"""));
+        visit(0, "");
+
+        assertThat(List.of(browser.find("#findings .alarm").getText(), browser.open(0)))
+                .allSatisfy(text -> assertThat(text)
+                        .contains("remove nothing from the archive.")
+                        .doesNotContain("again"));
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.Advice;
 import shardproof.api.Event;
 import shardproof.api.JobStatus;
 import shardproof.api.Request;
@@ -147,6 +148,20 @@ class AlarmsTest extends OnErasures {
         site.delete(archive(0));
         audit();
         assertThat(text()).contains("keep any added row").doesNotContain("delete them again");
+    }
+
+    @Test
+    void lostRowsThatAreRestoredAfterTheirLossWasAcceptedAreToBeKept() throws Exception {
+        releaseAll();
+        site.delete(archive(3));
+        gone(3);
+        site.write(archive(3), Row.all(3));
+        audit();
+
+        assertThat(site.status().advice())
+                .filteredOn(advice -> advice.level() != Advice.Level.NOTE)
+                .anySatisfy(advice -> assertThat(advice.action()).endsWith("remove nothing from the archive."))
+                .allSatisfy(advice -> assertThat(text()).contains(advice.finding() + ": shard 0. " + advice.action()));
     }
 
     @Test

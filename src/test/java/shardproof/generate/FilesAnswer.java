@@ -82,6 +82,7 @@ final class FilesAnswer {
                 null,
                 null,
                 null,
+                null,
                 null);
     }
 

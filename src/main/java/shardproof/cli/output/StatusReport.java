@@ -15,9 +15,11 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import shardproof.api.Advice;
 import shardproof.api.JobStatus;
 import shardproof.api.ShardStatus;
 import shardproof.job.Job;
+import shardproof.job.ShardSet;
 import shardproof.reconcile.DamagedTenant;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.Verdict;
@@ -68,22 +70,9 @@ public record StatusReport(Job job, JobStatus status) {
 
     /** What is known of a key besides its kind; empty if nothing is. */
     public static String detail(Offender offender) {
-        if (offender.misplacedIn() == Offender.Sides.ARCHIVE) {
-            return "in another archive folder than its columns say";
-        }
-        if (offender.archiveCopy() == null && offender.mayBeOnlyCopy()) {
-            return "no copy in the archive is known: keep this row";
-        }
-        if (offender.archiveCopy() == null) {
-            return offender.columns() == null || offender.columns().isEmpty()
-                    ? ""
-                    : "in " + String.join(", ", offender.columns());
-        }
-        return switch (offender.archiveCopy()) {
-            case EQUAL -> "the archive has an equal copy";
-            case DIFFERENT -> "the archive's copy is different: keep this row";
-            case ABSENT -> "absent from the archive: keep this row";
-        };
+        return offender.columns() == null || offender.columns().isEmpty()
+                ? Advice.onKey(offender)
+                : "in " + String.join(", ", offender.columns());
     }
 
     public static List<Offender> offenders(ShardStatus shard) {
@@ -168,6 +157,17 @@ public record StatusReport(Job job, JobStatus status) {
                         .map(alarm -> "shard " + shard.shard() + ": " + alarm.code() + ": " + alarm.reason()))
                 .toList();
         section(lines, "Alarms:", alarms.stream().limit(FAULTS_SHOWN).toList(), alarms.size());
+        List<String> advice = Stream.ofNullable(status.advice())
+                .flatMap(List::stream)
+                .filter(each -> each.level() != Advice.Level.NOTE && each.offenders() == null)
+                .map(each -> "%s: %s %s. %s"
+                        .formatted(
+                                each.finding(),
+                                each.shards().size() == 1 ? "shard" : "shards",
+                                ShardSet.format(each.shards()),
+                                each.action()))
+                .toList();
+        section(lines, "Advice:", advice, advice.size());
         section(
                 lines,
                 "Files that were refused:",

@@ -1,5 +1,6 @@
 // The status page. Keys, file names and reasons come from the data under test, so everything reaches the document
 // through element(), as text; the content security policy forbids the ways to parse it as markup.
+// The page words no advice. It shows the service's, which the command line prints too.
 
 const REFRESH_MILLIS = 2000;
 const STALE_MILLIS = 6000;
@@ -13,23 +14,16 @@ const WAITING = "Waiting for an answer";
 
 // The kinds of cell. Each has a mark beside its colour, for those who cannot tell the colours apart.
 const KINDS = {
-  released: { mark: "✓✓", name: "VERIFIED, released", advice: "Delete only the source files that release prints." },
-  VERIFIED: { mark: "✓", name: "VERIFIED", advice: "Delete nothing until release has passed." },
-  doubt: { mark: "?", name: "VERIFIED, in doubt", advice: "Delete nothing until verify has read the archive again." },
-  objected: { mark: "✓!", name: "VERIFIED, with an objection", advice: "Delete nothing. The rows are there, but release refuses." },
-  alarmed: { mark: "!!", name: "stop deleting", advice: "Delete nothing, not even by a saved list. Rows may be lost, or have no other copy." },
-  MISMATCH: { mark: "≠", name: "MISMATCH", advice: "Delete nothing. The archive differs from the source." },
-  REFUSED: { mark: "!", name: "REFUSED", advice: "Delete nothing. The input allows no verdict." },
-  VOID: { mark: "∅", name: "VOID", advice: "Delete nothing. The verdict no longer stands." },
-  PENDING: { mark: "·", name: "PENDING", advice: "Delete nothing. Work remains." },
-  "ever-released": { mark: "R", name: "released before", advice: "Its source files may be gone already." },
-};
-
-// What became of a misplaced source row in the archive.
-const COPIES = {
-  equal: "the archive has an equal copy",
-  different: "the archive's copy is different: keep this row",
-  absent: "absent from the archive: keep this row",
+  released: { mark: "✓✓", name: "VERIFIED, released", meaning: "A release covers the source." },
+  VERIFIED: { mark: "✓", name: "VERIFIED", meaning: "The archive matched the source, which no release covers yet." },
+  doubt: { mark: "?", name: "VERIFIED, in doubt", meaning: "An archive file could not be read again." },
+  objected: { mark: "✓!", name: "VERIFIED, with an objection", meaning: "The rows are there, but release refuses." },
+  alarmed: { mark: "!!", name: "stop deleting", meaning: "Rows may be lost, or have no other copy." },
+  MISMATCH: { mark: "≠", name: "MISMATCH", meaning: "The archive differs from the source." },
+  REFUSED: { mark: "!", name: "REFUSED", meaning: "The input allows no verdict." },
+  VOID: { mark: "∅", name: "VOID", meaning: "The verdict no longer stands." },
+  PENDING: { mark: "·", name: "PENDING", meaning: "Work remains." },
+  "ever-released": { mark: "R", name: "released before", meaning: "Its source files may be gone already." },
 };
 
 const byId = (id) => document.getElementById(id);
@@ -72,6 +66,7 @@ const code = (text) => element("code", {}, text);
 const quiet = (...text) => element("p", { className: "quiet" }, text);
 const warning = (...text) => element("p", { className: "warning" }, text);
 const alarm = (...text) => element("p", { className: "warning alarm" }, text);
+const LEVELS = { alarm, warning, note: quiet };
 const badge = (kind) => element("span", { className: `badge ${kind}` }, `${KINDS[kind].mark} ${KINDS[kind].name}`);
 
 /** Redrawing a part takes the focus, the selection and the scroll position away, so it waits for a change. */
@@ -138,6 +133,11 @@ function showDeployment(deployment, job) {
   if (hasChanged("jobs", names, alarmed)) {
     fill("job", names.map((name) => element("option", { value: name }, name, alarmed.includes(name) && " (alarm)")));
   }
+  const others = alarmed.filter((name) => name !== job);
+  if (hasChanged("other-alarms", others)) {
+    fill("other-alarms", "Other jobs with an alarm:", others.map((name) => [" ", element("a", { href: link(name) }, name)]));
+  }
+  byId("other-alarms").hidden = others.length === 0;
   byId("job").value = job;
   byId("job-choice").hidden = names.length === 0;
 
@@ -212,14 +212,8 @@ function kindsOf(shard, doubt) {
 
 const wasReleased = (shard) => shard.released || shard.releases > 0;
 const hasLostRelease = (shard) => shard.obligations.some(({ kind, state }) => kind === "release" && state === "unproved");
-const differsSinceRelease = (shard) => shard.mismatchedSinceRelease || (wasReleased(shard) && shard.verdict === "MISMATCH");
 const isObjected = (shard) => shard.verdict === "VERIFIED" && shard.code !== undefined;
-const mustStay = (key) =>
-  key.kind === "misplaced" && key.misplacedIn !== "archive" && key.sourceFiles.length > 0 && key.archiveCopy !== "equal";
 const hasErasedRows = (shard) => shard.obligations.some((owed) => owed.rowsAfterErasures !== undefined);
-const keepArchive = (shards) =>
-  `Stop deleting, and remove nothing from the archive${shards.some(hasErasedRows) ? " except erased rows that have come back: delete those again" : ""}.`;
-const hasLateFiles = (shard) => wasReleased(shard) && !shard.released;
 
 function totals(shards) {
   const sums = new Map();
@@ -232,7 +226,7 @@ function totals(shards) {
 
 function named(shards) {
   const more = shards.length - MAX_NAMED_SHARDS;
-  const numbers = shards.slice(0, MAX_NAMED_SHARDS).map(({ shard }) => shard).join(", ");
+  const numbers = shards.slice(0, MAX_NAMED_SHARDS).join(", ");
   return `${shards.length === 1 ? "shard" : "shards"} ${numbers}${more > 0 ? ` and ${count(more)} more` : ""}`;
 }
 
@@ -240,30 +234,23 @@ const alarmText = (each) => [code(each.code), ": ", sentence(each.reason)];
 
 function outsideRange(shards) {
   const sum = (field) => shards.reduce((rows, shard) => rows + (shard[field] ?? 0), 0);
-  return warning(
-    `Source rows outside the range, which no verdict here covers: ${count(sum("sourceRowsOutside"))}, in ${named(shards)}. `,
-    "The files that hold them must stay.",
+  return element("p", {},
+    `Source rows outside the range, which no verdict here covers: ${count(sum("sourceRowsOutside"))}, in ${named(shards.map(({ shard }) => shard))}.`,
     sum("sourceRowsNull") > 0 && ` No range can cover the ${count(sum("sourceRowsNull"))} with NULL in the range's column.`);
 }
 
 /** What the shards have in common, worst first. */
-function showFindings(shards) {
-  const lost = shards.filter(hasLostRelease);
-  const differing = shards.filter((shard) => differsSinceRelease(shard) && !hasLostRelease(shard));
+function showFindings(shards, advice) {
   const alarms = [...Map.groupBy(
-    shards.filter((shard) => !hasLostRelease(shard)).flatMap(({ shard, alarms = [] }) => alarms.map((each) => ({ shard, ...each }))),
-    (each) => each.code).values()];
+    shards.flatMap(({ shard, alarms = [] }) => alarms.map((each) => ({ shard, ...each }))), (each) => each.code).values()];
   const ranged = shards.filter((shard) => shard.sourceRowsOutside > 0);
-  const late = shards.filter(hasLateFiles);
   const offending = totals(shards.filter((shard) => shard.verdict === "MISMATCH"));
   const causes = [...Map.groupBy(
     shards.filter((shard) => shard.reason && (isObjected(shard) || ["VOID", "REFUSED"].includes(shard.verdict))),
     (shard) => `${shard.verdict}: ${shard.reason}`)].toSorted((a, b) => b[1].length - a[1].length);
   fill("findings",
-    lost.length > 0 && alarm(`Released rows were not found in the archive:  ${named(lost)}. ${keepArchive(lost)}`),
-    alarms.map((group) => alarm(`Stop deleting the source of ${named(group)}. Shard ${group[0].shard}: `, alarmText(group[0]))),
-    differing.length > 0 && warning(`MISMATCH after a release, and not VERIFIED since: ${named(differing)}. ${keepArchive(differing)}`),
-    late.length > 0 && warning(`Source files came after the release, and must stay: ${named(late)}.`),
+    advice.map((each) => LEVELS[each.level](`${each.finding}: ${named(each.shards)}. ${each.action}`)),
+    alarms.map(([first]) => element("p", { className: "cause" }, `Shard ${first.shard}: `, alarmText(first))),
     ranged.length > 0 && outsideRange(ranged),
     offending && element("p", {}, `Offending keys: ${offending}.`),
     causes.slice(0, MAX_CAUSES).map(([cause, group]) => element("p", { className: "cause" }, `${count(group.length)} ${cause}`)),
@@ -289,17 +276,17 @@ function showGridPosition() {
 }
 
 /** Cells are changed in place, so that a refresh takes neither the focus nor a click away. */
-function showGrid({ job, shards, doubt }) {
+function showGrid({ job, shards, doubt, advice }) {
   if (!hasChanged("grid", job, shards, doubt)) return;
-  showFindings(shards);
+  showFindings(shards, advice);
   const kinds = shards.map((shard) => kindsOf(shard, doubt));
-  fill("legend", Object.entries(KINDS).map(([kind, { advice }]) => {
+  fill("legend", Object.entries(KINDS).map(([kind, { meaning }]) => {
     const members = shards.filter((_, index) => kinds[index].includes(kind));
     const standOut = !UNREMARKABLE.includes(kind) || (kind === "PENDING" && members.length <= MAX_NAMED_SHARDS);
     return members.length > 0 && element("li", {},
       element("span", {}, badge(kind)),
       element("span", { className: "count", id: `count-${kind}` }, count(members.length)),
-      element("span", { className: "quiet" }, advice, standOut && shardLinks(job, members)));
+      element("span", { className: "quiet" }, meaning, standOut && shardLinks(job, members)));
   }));
   const cells = byId("grid").children;
   if (cells.length !== shards.length) {
@@ -344,7 +331,7 @@ function markChosenCell() {
   if (cell !== document.activeElement) grid.scrollTop = cell.offsetTop - grid.clientHeight / 2;
 }
 
-function offender({ kind, key, sourceFiles, archiveFiles, archiveCopy, columns, misplacedIn }, keyColumns) {
+function offender({ kind, key, sourceFiles, archiveFiles, columns }, keyColumns, advice) {
   const values = Object.entries(key).toSorted(([a], [b]) => keyColumns.indexOf(a) - keyColumns.indexOf(b));
   const files = (side, names) => [
     names.map((name) => code(`${side}: ${name}`)),
@@ -352,11 +339,7 @@ function offender({ kind, key, sourceFiles, archiveFiles, archiveCopy, columns, 
   ];
   return [kind, [
     code(values.map(([column, value], index) => [index > 0 && element("br"), value === null ? `${column}=NULL` : `${column}="${value}"`])),
-    mustStay({ kind, sourceFiles, archiveCopy, misplacedIn })
-      ? alarm(COPIES[archiveCopy] ?? "no copy in the archive is known: keep this row")
-      : misplacedIn === "archive"
-        ? quiet("in another archive folder than its columns say")
-        : archiveCopy && quiet(COPIES[archiveCopy]),
+    advice && LEVELS[advice.level](advice.finding),
     element("div", { className: "quiet" },
       columns?.length > 0 && code(`differs in: ${columns.join(", ")}`),
       files("source", sourceFiles), files("archive", archiveFiles)),
@@ -364,15 +347,14 @@ function offender({ kind, key, sourceFiles, archiveFiles, archiveCopy, columns, 
 }
 
 /** A voided list is not shown: what voided it may have made a repair by it unsafe. */
-function offenders(shard, keyColumns) {
+function offenders(shard, keyColumns, advice) {
   if (shard.verdict !== "MISMATCH") return [];
   const keys = shard.offenders ?? [];
   const sums = totals([shard]);
-  const unarchived = keys.filter(mustStay).length;
+  const adviceByKey = new Map(advice.flatMap((each) => (each.offenders ?? []).map((position) => [keys[position], each])));
   return [
-    unarchived > 0 && alarm(`Misplaced source rows without an equal copy in the archive: ${count(unarchived)}. Keep them.`),
     (sums || keys.length > 0) && element("h3", {}, `Offending keys: ${sums || count(keys.length)}`),
-    keys.length > 0 && table(["Kind", "Key, and the files that hold it"], keys, (key) => offender(key, keyColumns)),
+    keys.length > 0 && table(["Kind", "Key, and the files that hold it"], keys, (key) => offender(key, keyColumns, adviceByKey.get(key))),
     keys.length > MAX_ROWS && quiet(code(`shardproof offenders JOB --shard ${shard.shard}`), " prints this whole list."),
     shard.truncated && quiet(`More keys offend than the ${count(keys.length)} that the job's offenderCap allows to list. `,
       code("shardproof offenders JOB --all --out DIR"), " writes them all."),
@@ -402,16 +384,14 @@ function owedRows({ rows, rowsAfterErasures }) {
   return rowsAfterErasures === undefined ? recorded : `${count(rowsAfterErasures)} after erasures (${recorded} before)`;
 }
 
-function showShard({ name, doubt, shard, keyColumns, events, envelope }) {
+function showShard({ name, doubt, shard, advice, keyColumns, events, envelope }) {
   const kinds = kindsOf(shard, doubt);
   fill("shard",
     element("h2", {}, `Shard ${shard.shard}`, badge(kinds[0]), kinds[1] && !hasLostRelease(shard) && badge(kinds[1])),
-    hasLostRelease(shard)
-      ? alarm("This shard was released, so its source may be gone, and its released rows were not found. ", keepArchive([shard]))
-      : element("p", {}, KINDS[kinds[0]].advice),
-    shard.alarms?.map((each) => (hasLostRelease(shard) ? warning : alarm)(alarmText(each))),
+    element("p", {}, KINDS[kinds[0]].meaning),
+    advice.filter((each) => !each.offenders).map((each) => LEVELS[each.level](`${each.finding}. ${each.action}`)),
+    shard.alarms?.map((each) => warning(alarmText(each))),
     shard.sourceRowsOutside > 0 && outsideRange([shard]),
-    hasLateFiles(shard) && warning("Its source has taken files that no release covers."),
     shard.reason && warning(shard.code && [code(shard.code), ": "], shard.reason),
     element("dl", { className: "figures" }, figures({
       "Source files": shard.sourceFiles?.toLocaleString("en-US"),
@@ -427,7 +407,7 @@ function showShard({ name, doubt, shard, keyColumns, events, envelope }) {
       "Archive rows": shard.archiveRows?.toLocaleString("en-US"),
       Manifest: shard.manifest && code(shard.manifest),
     })),
-    offenders(shard, keyColumns),
+    offenders(shard, keyColumns, advice),
     shard.damaged?.length > 0 && [
       element("h3", {}, "Tenants whose rows were not those that are owed"),
       table(["Tenant", "Rows owed", "Rows found"], shard.damaged,
@@ -462,7 +442,7 @@ async function readShard({ job: name, shards, doubt }, number) {
   const events = await readHistory(name, number);
   const identity = [name, doubt, summary, events];
   if (shown.get("shard") === JSON.stringify(identity)) return () => {};
-  const [{ shards: [shard] }, documents] = await Promise.all([
+  const [{ shards: [shard], advice }, documents] = await Promise.all([
     ask("status", { name, shards: [number], offenders: true }),
     summary.verdict === "VERIFIED" ? ask("documents", { name, shard: number, current: true }) : {},
   ]);
@@ -471,7 +451,7 @@ async function readShard({ job: name, shards, doubt }, number) {
   return () => {
     const isNewChoice = !shown.has("shard");
     hasChanged("shard", ...identity);
-    showShard({ name, doubt, shard, keyColumns, events, envelope: documents.certificate });
+    showShard({ name, doubt, shard, advice, keyColumns, events, envelope: documents.certificate });
     const { top } = byId("shard").getBoundingClientRect();
     if (isNewChoice && (top < 0 || top > innerHeight / 2)) byId("shard").scrollIntoView();
   };
@@ -511,7 +491,7 @@ function showLogIn(...problem) {
   latestRefresh++;
   clearTimeout(timer);
   sessionStorage.removeItem("token");
-  for (const id of ["status", "job-choice", "log-out"]) byId(id).hidden = true;
+  for (const id of ["status", "job-choice", "other-alarms", "log-out"]) byId(id).hidden = true;
   fill("deployment");
   fill("answered");
   byId("log-in").hidden = false;

@@ -78,7 +78,7 @@ class RunWatcherTest {
                 10);
         var ended = new JobStatus(
                 "job", List.of(), null, 7, notedRun, null, note, null, null, null, List.of(), List.of(), 0, Map.of(),
-                null, null, null, null);
+                null, null, null, null, null);
         var service = new Connection(answering(new ArrayDeque<>(List.of(ended, ended))), () -> {});
         return RunWatcher.await(service, job, List.of(0), 7, new PrintWriter(err))
                 .early();
@@ -121,6 +121,7 @@ class RunWatcherTest {
                 List.of(),
                 0,
                 Map.of(),
+                null,
                 null,
                 null,
                 null,
