@@ -66,7 +66,7 @@ record ReleasedShards(
             if (folder != null) {
                 folder.save(shard, outcome.signed());
                 folder.saveSourceFiles(shard, files);
-                Objects.requireNonNull(guards).add(entries, sourcePlaces(certificate));
+                Objects.requireNonNull(guards).add(shard, entries, sourcePlaces(certificate));
                 if (table != null && table.script() != null) {
                     folder.saveScript(shard, evidence.readChecked(table.script().sha256()));
                 }

@@ -1,5 +1,9 @@
 package shardproof.evidence;
 
+import shardproof.store.local.LocalIds;
+import java.util.Optional;
+import java.util.HashMap;
+import java.util.Map;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -27,11 +31,10 @@ public final class GuardList implements Closeable {
 
     private final Path draft;
 
-    private record Guard(
-            String path,
-            @Nullable String sha256,
-            @Nullable String etag,
-            @Nullable List<String> at) {}
+    private record ObjectGuard(String path, @Nullable String sha256, @Nullable String etag, List<String> at, int shard) {}
+
+    /** {@code folderId} is null if this machine does not see the folder. The script then deletes nothing. */
+    private record FileGuard(String path, @Nullable String sha256, @Nullable String fileId, @Nullable String folderId) {}
 
     public GuardList(EvidenceFolder evidence) {
         draft = evidence.folder().resolve("." + UUID.randomUUID() + ".draft");
@@ -44,23 +47,31 @@ public final class GuardList implements Closeable {
         }
     }
 
-    /** Adds files that were verified at these places. */
-    public void add(List<FileEntry> files, List<String> places) throws IOException {
+    /** Adds a shard's files, which were verified at these places. */
+    public void add(int shard, List<FileEntry> files, List<String> places) throws IOException {
+        var ids = new LocalIds();
+        Map<String, Optional<String>> folderIds = new HashMap<>();
         try (OutputStream out = new BufferedOutputStream(
                 Files.newOutputStream(draft, StandardOpenOption.CREATE, StandardOpenOption.APPEND))) {
             for (FileEntry entry : files) {
-                Guard guard = Stores.isRemote(entry.path())
-                        ? new Guard(
-                                entry.path(),
-                                entry.sha256(),
-                                S3Version.eTagOf(entry.file().version()),
-                                places)
-                        : new Guard(entry.path(), entry.sha256(), null, null);
+                String path = entry.path();
+                Record guard = Stores.isRemote(path)
+                        ? new ObjectGuard(path, entry.sha256(), S3Version.eTagOf(entry.file().version()), places, shard)
+                        : new FileGuard(path, entry.sha256(), LocalIds.ofFile(entry.file()).orElse(null),
+                                folderIds.computeIfAbsent(path.substring(0, path.lastIndexOf('/') + 1), folder -> idOf(folder, ids)).orElse(null));
                 out.write(Json.bytes(guard));
                 out.write('\n');
             }
         } catch (IOException e) {
             throw LostOutputException.of(draft.resolveSibling(NAME), e);
+        }
+    }
+
+    private static Optional<String> idOf(String folder, LocalIds ids) {
+        try {
+            return Optional.of(ids.ofFolderInPlace(folder));
+        } catch (IOException e) {
+            return Optional.empty();
         }
     }
 

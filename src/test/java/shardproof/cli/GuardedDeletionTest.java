@@ -144,6 +144,30 @@ class GuardedDeletionTest {
         }
     }
 
+    /** Two shards share each kind of batch, and another's files lie between theirs. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void batchesListOnlyTheirOwnShards(boolean minio) throws Exception {
+        try (S3Server server = minio ? S3Server.minio() : S3Server.seaweedFs()) {
+            assertThat(Manual.bash("""
+                            mkdir -p source/{0,1,2}/{a,a-b}
+                            touch source/{0,2}/{a,a-b}/{1..300} source/1/a/other
+                            aws s3 sync --quiet source "$TOP"
+                            (cd source && find 0 2 -type f) |
+                              jq -Rc '{path: (env.TOP + .), etag: "d41d8cd98f00b204e9800998ecf8427e", shard: (.[:1] | tonumber)}' > list
+                            aws() ( set -o pipefail; command aws "$@" | tee -a answers )
+                            export -f aws
+                            delete-released list
+                            grep -c other answers || true
+                            aws s3 ls --recursive "$TOP" | grep -o 'source/.*[^/]$'
+                            """, root, environmentOf(server))
+                            .expect(0)
+                            .out()
+                            .lines())
+                    .containsExactly("0", "source/1/a/other");
+        }
+    }
+
     private Map<String, String> environmentOf(S3Server server) {
         Map<String, String> environment = withoutOtherSettings(server.environment());
         environment.put("TOP", server.root() + "source/");
