@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * One line of a job's history.
  *
  * @param at in ISO 8601, by the leader's clock; nothing depends on it
- * @param what a verdict, {@code RELEASED}, {@code WITHDRAWN}, {@code RETIRED}, {@code SHORTENED}, {@code WAIVED} or {@code AUDITED}
+ * @param what a verdict, {@code RELEASED}, {@code WITHDRAWN}, {@code RETIRED}, {@code SHORTENED}, {@code WAIVED}, {@code MOVED} or {@code AUDITED}
  * @param by the credential that asked
  */
 public record Event(

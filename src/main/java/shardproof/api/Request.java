@@ -75,6 +75,7 @@ public sealed interface Request<R> {
      * @param afresh read the whole archive again, even where its listing is unchanged
      * @param release release those of the shards that end VERIFIED, as a {@link Check} does
      * @param places by top folder, where the sender finds it; the sender abstains on any other
+     * @param moved the job's archive is to be its own from now on, although the former one still has files
      */
     @SuppressWarnings("ArrayRecordComponent")
     @Route("/v1/verify")
@@ -84,18 +85,23 @@ public sealed interface Request<R> {
             List<Integer> shards,
             boolean afresh,
             boolean release,
-            @JsonInclude(NON_EMPTY) Map<String, Place> places)
+            @JsonInclude(NON_EMPTY) Map<String, Place> places,
+            boolean moved)
             implements Request<Reply.Started> {
         public Verify {
             places = requireNonNullElse(places, Map.of());
         }
 
         public Verify(Job job, byte @Nullable [] map, List<Integer> shards, boolean afresh, boolean release) {
-            this(job, map, shards, afresh, release, Map.of());
+            this(job, map, shards, afresh, release, Map.of(), false);
         }
 
         public Verify withPlaces(Map<String, Place> own) {
-            return new Verify(job, map, shards, afresh, release, own);
+            return new Verify(job, map, shards, afresh, release, own, moved);
+        }
+
+        public Verify withMoved(boolean said) {
+            return new Verify(job, map, shards, afresh, release, places, said);
         }
     }
 

@@ -54,7 +54,8 @@ final class DemoCommand extends Subcommand {
 
     private int verify(Connection service, JobFile file, Expected expected) throws IOException, InterruptedException {
         Job job = file.job();
-        JobStatus status = RunWatcher.verify(service, file, job.shards(), err()).status();
+        JobStatus status =
+                RunWatcher.verify(service, file, job.shards(), false, err()).status();
         service.report(job, status, false, out());
         say("");
         List<String> differences = expected.differences(service.withAllOffenders(job, status));

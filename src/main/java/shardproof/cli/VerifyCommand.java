@@ -40,6 +40,11 @@ final class VerifyCommand extends JobCommand {
             description = "With --release, save each released shard's certificate, receipt and list of source files.")
     private @Nullable Path folder;
 
+    @Option(
+            names = "--moved",
+            description = "Make archive.path the job's archive, although its former one still has files.")
+    private boolean moved;
+
     @Mixin
     private final WaiveOption waive = new WaiveOption();
 
@@ -57,7 +62,7 @@ final class VerifyCommand extends JobCommand {
         EvidenceFolder evidence = folder == null ? null : EvidenceFolder.create(folder);
 
         try (Connection service = where.openOrCreate(file.job())) {
-            RunWatcher.Ended ended = RunWatcher.verify(service, file, shards, err());
+            RunWatcher.Ended ended = RunWatcher.verify(service, file, shards, moved, err());
             boolean released = true;
             if (release && !ended.early()) {
                 released = release(service, file.job(), ended.status(), evidence);

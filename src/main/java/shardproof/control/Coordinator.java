@@ -177,7 +177,7 @@ final class Coordinator implements Service {
     }
 
     private CompletableFuture<Reply.Started> verify(Caller caller, Request.Verify request, @Nullable String name) {
-        return intake.submit(caller, request, name).thenApply(run -> {
+        return intake.submit(caller, request, name, drivers::session).thenApply(run -> {
             if (ledger.find(request.job().name()) != null) {
                 drivers.current(request.job().name()).resume();
             }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Caller;
@@ -14,10 +15,12 @@ import shardproof.api.UnavailableException;
 import shardproof.common.BadInputException;
 import shardproof.common.Sha256;
 import shardproof.control.custody.proof.MapEdits;
+import shardproof.control.custody.release.ArchiveMove;
 import shardproof.control.runtime.Alarms;
 import shardproof.control.runtime.Appender;
 import shardproof.control.runtime.Environment;
 import shardproof.control.service.HeapBudget;
+import shardproof.control.tasks.Session;
 import shardproof.job.Job;
 import shardproof.job.Layout;
 import shardproof.ledger.Command;
@@ -45,7 +48,8 @@ record Intake(
     }
 
     /** Records the job, and returns the number of its run. */
-    CompletableFuture<Long> submit(Caller caller, Request.Verify request, @Nullable String name) {
+    CompletableFuture<Long> submit(
+            Caller caller, Request.Verify request, @Nullable String name, Function<String, Session> sessions) {
         Outcome earlier = ledger.answerTo(name);
         if (earlier != null) {
             return CompletableFuture.completedFuture(earlier.number());
@@ -66,6 +70,10 @@ record Intake(
         return holdingRoomFor(
                 job,
                 () -> admit(job, request.map())
+                        .thenCompose(admitted -> request.moved() || ledger.find(job.name()) == null
+                                ? CompletableFuture.completedFuture(admitted)
+                                : ArchiveMove.requireVacated(sessions.apply(job.name()), job)
+                                        .thenApply(vacated -> admitted))
                         .thenCompose(admitted -> offLoop(() -> MapEdits.moves(kept, job, request.map(), evidence)))
                         .thenCompose(moves -> {
                             String hashKey = Base64.getEncoder()

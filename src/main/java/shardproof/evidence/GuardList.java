@@ -1,9 +1,5 @@
 package shardproof.evidence;
 
-import shardproof.store.local.LocalIds;
-import java.util.Optional;
-import java.util.HashMap;
-import java.util.Map;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -12,7 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
@@ -20,6 +19,7 @@ import shardproof.common.LostOutputException;
 import shardproof.common.PrivateFiles;
 import shardproof.manifest.FileEntry;
 import shardproof.store.Stores;
+import shardproof.store.local.LocalIds;
 import shardproof.store.s3.S3Version;
 
 /**
@@ -31,10 +31,15 @@ public final class GuardList implements Closeable {
 
     private final Path draft;
 
-    private record ObjectGuard(String path, @Nullable String sha256, @Nullable String etag, List<String> at, int shard) {}
+    private record ObjectGuard(
+            String path, @Nullable String sha256, @Nullable String etag, List<String> at, int shard) {}
 
     /** {@code folderId} is null if this machine does not see the folder. The script then deletes nothing. */
-    private record FileGuard(String path, @Nullable String sha256, @Nullable String fileId, @Nullable String folderId) {}
+    private record FileGuard(
+            String path,
+            @Nullable String sha256,
+            @Nullable String fileId,
+            @Nullable String folderId) {}
 
     public GuardList(EvidenceFolder evidence) {
         draft = evidence.folder().resolve("." + UUID.randomUUID() + ".draft");
@@ -56,9 +61,21 @@ public final class GuardList implements Closeable {
             for (FileEntry entry : files) {
                 String path = entry.path();
                 Record guard = Stores.isRemote(path)
-                        ? new ObjectGuard(path, entry.sha256(), S3Version.eTagOf(entry.file().version()), places, shard)
-                        : new FileGuard(path, entry.sha256(), LocalIds.ofFile(entry.file()).orElse(null),
-                                folderIds.computeIfAbsent(path.substring(0, path.lastIndexOf('/') + 1), folder -> idOf(folder, ids)).orElse(null));
+                        ? new ObjectGuard(
+                                path,
+                                entry.sha256(),
+                                S3Version.eTagOf(entry.file().version()),
+                                places,
+                                shard)
+                        : new FileGuard(
+                                path,
+                                entry.sha256(),
+                                LocalIds.ofFile(entry.file()).orElse(null),
+                                folderIds
+                                        .computeIfAbsent(
+                                                path.substring(0, path.lastIndexOf('/') + 1),
+                                                folder -> idOf(folder, ids))
+                                        .orElse(null));
                 out.write(Json.bytes(guard));
                 out.write('\n');
             }

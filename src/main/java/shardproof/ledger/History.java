@@ -23,12 +23,14 @@ import shardproof.rules.custody.Obligation;
 /** A job's verdicts, voids, releases, acts and audits, oldest first. A job that is audited for years must not grow without bound. */
 public final class History {
 
-    /** Older events of a shard give way. Releases, and all acts but erasures, do not count and always stay. */
+    /** Older events of a shard give way. Releases, moves, and all acts but erasures, do not count and always stay. */
     static final int MAX_EVENTS_PER_SHARD = 100;
 
     static final String RESTORED = "restored from a bundle by ";
 
-    private static final Set<String> LASTING = Set.of(Ledger.RELEASED, "WITHDRAWN", "RETIRED", "SHORTENED", "WAIVED");
+    private static final String MOVED = "MOVED";
+    private static final Set<String> LASTING =
+            Set.of(Ledger.RELEASED, "WITHDRAWN", "RETIRED", "SHORTENED", "WAIVED", MOVED);
 
     private final NavigableMap<Integer, Event> events = new TreeMap<>();
     private final ListMultimap<Integer, Integer> passingByShard = ArrayListMultimap.create();
@@ -94,6 +96,18 @@ public final class History {
         String cause = report.passed() ? "passed" : "failed";
         add(new Event(report.at(), Event.WHOLE_JOB, 0, Ledger.AUDITED, report.by(), null, cause));
         trim(Event.WHOLE_JOB);
+    }
+
+    /** Adds the edit that has given a job which owes rows another archive. */
+    void addMove(String from, String to, Command.Stamp stamp) {
+        add(new Event(
+                stamp.at(),
+                Event.WHOLE_JOB,
+                0,
+                MOVED,
+                stamp.by(),
+                null,
+                Events.shortened("from " + from + " to " + to)));
     }
 
     /** Adds an erasure, or the withdrawal of one. Once an erasure's event has given way, custody still lists the act. */

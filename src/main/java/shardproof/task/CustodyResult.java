@@ -2,6 +2,7 @@ package shardproof.task;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import shardproof.job.SourceTraits;
 import shardproof.reconcile.Digest;
@@ -32,6 +33,10 @@ public sealed interface CustodyResult extends Result {
     /** {@code whole} is false if a footer could not be read, so that a later look may find otherwise. */
     @JsonTypeName("traits")
     record Traits(SourceTraits traits, boolean whole) implements CustodyResult {}
+
+    /** By their paths. */
+    @JsonTypeName("folder-ids")
+    record FolderIds(Map<String, String> ids) implements CustodyResult {}
 
     /** The tables' names, and whether status files name the folder of every file. */
     @JsonTypeName("tables")

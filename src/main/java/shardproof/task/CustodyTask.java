@@ -133,6 +133,19 @@ public sealed interface CustodyTask<R extends Result> extends Task<R> {
     record Unexplained(Instant verifiedAt, List<String> nodes, List<Span> spans, List<Files> now)
             implements CustodyTask<CustodyResult.Recognized> {}
 
+    /** Gives each of these local folders that exists a name that outlasts its renaming. */
+    @JsonTypeName("name-folders")
+    record NameFolders(List<String> folders) implements CustodyTask<CustodyResult.FolderIds> {}
+
+    /** Finds the local files of {@code now} that lie below one of these folders, and have not changed since {@code verifiedAt}. */
+    @JsonTypeName("in-folders")
+    record InFolders(List<String> folderIds, Instant verifiedAt, List<Files> now)
+            implements CustodyTask<CustodyResult.Recognized> {}
+
+    /** Names one file of the folder, unless it has none outside {@code except}. */
+    @JsonTypeName("find-file")
+    record FindFile(String folder, String except) implements CustodyTask<Result.Named> {}
+
     /** Finds a file of these pages whose footer has any of the job's {@code columns}. */
     @JsonTypeName("find-columns")
     record FindColumns(SideSettings side, List<Page> pages, List<String> columns)

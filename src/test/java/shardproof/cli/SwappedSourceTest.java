@@ -50,7 +50,8 @@ class SwappedSourceTest {
             -al | delete-released "$list"; cp -al archive/. source; rm -r archive; kept=source
             """)
     void nothingThatTakesTheSourcesPlaceIsDeleted(String copying, String swap) throws Exception {
-        assertThat(run(copying, swap + "\ndelete-released \"$list\" || echo $?")).containsExactly("1", "whole");
+        assertThat(run(copying, swap + "\ndelete-released \"$list\" || echo $?"))
+                .containsExactly("1", "whole");
     }
 
     @ParameterizedTest
@@ -62,20 +63,19 @@ class SwappedSourceTest {
 
                         unshare -rm sh -c 'mount --bind archive source && delete-released "$0"' "$list" 2>&1 |
                           grep -c 'not the one that was released' || true
-                        """))
-                .containsExactly("1", "whole");
+                        """)).containsExactly("1", "whole");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"mv source old; ln -s archive source", "rm -r archive; mv source archive; ln -s archive source"})
+    @ValueSource(
+            strings = {"mv source old; ln -s archive source", "rm -r archive; mv source archive; ln -s archive source"})
     void norOneThatComesWhileAFileIsHashed(String swap) throws Exception {
         assertThat(run("-a", """
                         export top=$PWD
                         sha256sum() { command sha256sum; cd "$top"; %s; }
                         export -f sha256sum
                         delete-released "$list" || echo $?
-                        """.formatted(swap)))
-                .containsExactly("1", "whole");
+                        """.formatted(swap))).containsExactly("1", "whole");
     }
 
     @Test

@@ -223,7 +223,7 @@ final class Site implements AutoCloseable {
 
     long start(List<Integer> shards, boolean afresh, boolean release) {
         JobFile file = jobFile();
-        return call(new Request.Verify(file.job(), file.map(), shards, afresh, release))
+        return call(new Request.Verify(file.job(), file.map(), shards, afresh, release).withMoved(true))
                 .run();
     }
 
@@ -334,7 +334,7 @@ final class Site implements AutoCloseable {
         }
     }
 
-    private JobFile jobFile() {
+    JobFile jobFile() {
         return JobFile.load(path("job.yaml"));
     }
 

@@ -184,16 +184,20 @@ record Answers(
                         .map(Page::sha256)
                         .toList());
             case ManifestTask.CrossCheck _ -> new ManifestResult.Contradicted(List.of(), null, List.of());
-            case ListingTask.FindAbsent _, ProbeTask.FindCold _, CustodyTask.FindColumns _ ->
+            case ListingTask.FindAbsent _, ProbeTask.FindCold _, CustodyTask.FindColumns _, CustodyTask.FindFile _ ->
                 new Result.Named(List.of());
             case ListingTask.Locate _ ->
                 new ListingResult.Located(
                         Maps.toMap(TopFolders.of(estate.job()).paths(), _ -> Place.AMAZON), Set.of(), Map.of());
             case CustodyTask.Remains task -> new CustodyResult.Recognized(List.of(), task.archive() != null);
-            case CustodyTask.Recognize _, CustodyTask.Renamed _, CustodyTask.Unexplained _, CustodyTask.Unlinked _ ->
-                new CustodyResult.Recognized(List.of(), false);
+            case CustodyTask.Recognize _,
+                    CustodyTask.Renamed _,
+                    CustodyTask.Unexplained _,
+                    CustodyTask.InFolders _,
+                    CustodyTask.Unlinked _ -> new CustodyResult.Recognized(List.of(), false);
             case ProbeTask.Expiry _ -> new ProbeResult.Expiries(Map.of(), null, null);
             case ProbeTask.FindTwins _ -> new ProbeResult.Twins(Map.of());
+            case CustodyTask.NameFolders _ -> new CustodyResult.FolderIds(Map.of());
             case CustodyTask.FindTraits _ -> new CustodyResult.Traits(SourceTraits.NONE, true);
             case CustodyTask.FindTables _ -> new CustodyResult.Tables(Set.of(estate.name()), true);
             case ProbeTask.Identify _ -> new ProbeResult.Identified(List.of(), null);

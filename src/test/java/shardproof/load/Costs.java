@@ -233,6 +233,9 @@ record Costs(Answers answers, double compression) {
                     CustodyTask.FindColumns _,
                     CustodyTask.Renamed _,
                     CustodyTask.Unexplained _,
+                    CustodyTask.InFolders _,
+                    CustodyTask.NameFolders _,
+                    CustodyTask.FindFile _,
                     CustodyTask.Unlinked _ -> Cost.UNKNOWN;
             case CompareTask.Collect task -> onObjects(2L * task.leads().size(), 0);
             case ScanTask.Reread _, CompareTask.Decode _, CompareTask.SumLater _, CompareTask.NameKeys _ ->

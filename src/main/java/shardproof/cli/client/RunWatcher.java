@@ -27,9 +27,9 @@ public final class RunWatcher {
     public record Ended(JobStatus status, boolean early) {}
 
     /** Returns when the run has ended, whatever its verdicts. */
-    public static Ended verify(Connection service, JobFile file, List<Integer> shards, PrintWriter err)
+    public static Ended verify(Connection service, JobFile file, List<Integer> shards, boolean moved, PrintWriter err)
             throws InterruptedException {
-        long run = service.call(new Request.Verify(file.job(), file.map(), shards, false, false))
+        long run = service.call(new Request.Verify(file.job(), file.map(), shards, false, false).withMoved(moved))
                 .run();
         return await(service, file.job(), shards, run, err);
     }

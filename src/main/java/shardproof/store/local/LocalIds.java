@@ -1,7 +1,7 @@
 package shardproof.store.local;
 
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import shardproof.store.StoredFile;
 
 /** Names that tell a local file or folder from a copy of it, whichever path leads there. */
@@ -24,7 +25,12 @@ public final class LocalIds {
     public static Optional<String> ofFile(StoredFile file) {
         return LocalVersion.of(file).map(version -> {
             Instant changed = Instant.EPOCH.plusNanos(version.changedNanos());
-            return String.format(Locale.ROOT, "%s %d.%09d", Long.toUnsignedString(version.inode()), changed.getEpochSecond(), changed.getNano());
+            return String.format(
+                    Locale.ROOT,
+                    "%s %d.%09d",
+                    Long.toUnsignedString(version.inode()),
+                    changed.getEpochSecond(),
+                    changed.getNano());
         });
     }
 

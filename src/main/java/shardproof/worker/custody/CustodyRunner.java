@@ -25,6 +25,9 @@ public final class CustodyRunner {
             case CustodyTask.Remains task -> new SameFiles(context, manifests).remains(task);
             case CustodyTask.Renamed task -> new RenamedPages(context, manifests).run(task);
             case CustodyTask.Unexplained task -> new RenamedPages(context, manifests).run(task);
+            case CustodyTask.InFolders task -> new RenamedPages(context, manifests).run(task);
+            case CustodyTask.NameFolders task -> FolderProbes.name(task);
+            case CustodyTask.FindFile task -> FolderProbes.findFile(task, context.store);
             case CustodyTask.Unlinked task -> new Unlinks(context, manifests).run(task);
         };
     }

@@ -8,22 +8,27 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.BiPredicate;
+import java.util.Set;
 import shardproof.job.FileRole;
 import shardproof.manifest.Changes;
 import shardproof.manifest.FileEntry;
 import shardproof.manifest.Span;
 import shardproof.store.StoredFile;
+import shardproof.store.local.LocalIds;
 import shardproof.store.local.LocalVersion;
 import shardproof.task.CustodyResult;
 import shardproof.task.CustodyTask;
 import shardproof.worker.manifest.Manifests;
 import shardproof.worker.runtime.TaskContext;
 
-/** Knows the files of a lost page by its span. Renaming a folder changes only the start of their paths, and none of their versions. */
+/** Knows the files of a lost page by its span or its folder. Renaming a folder changes only the start of their paths, and none of their versions. */
 record RenamedPages(TaskContext context, Manifests manifests) {
     /** A file, and its number in the listing. */
     private record Listed(StoredFile file, int number) {}
+
+    private interface Suspicion {
+        boolean test(FileEntry entry, int number) throws IOException;
+    }
 
     CustodyResult.Recognized run(CustodyTask.Renamed task) throws IOException {
         List<Changes.Part> now = task.now().stream().map(manifests::part).toList();
@@ -36,6 +41,37 @@ record RenamedPages(TaskContext context, Manifests manifests) {
         BitSet archived = find(task.spans(), task.verifiedAt(), now);
         archived.or(new SameFiles(context, manifests).unchangedFilesOf(task.nodes(), now));
         return name(now, (entry, number) -> !archived.get(number) && isUnchangedSince(task.verifiedAt(), entry));
+    }
+
+    CustodyResult.Recognized run(CustodyTask.InFolders task) throws IOException {
+        List<Changes.Part> now = task.now().stream().map(manifests::part).toList();
+        var folders = new KnownFolders(Set.copyOf(task.folderIds()));
+        return name(now, (entry, _) -> isUnchangedSince(task.verifiedAt(), entry) && folders.hold(entry.path()));
+    }
+
+    /** Files come folder by folder, so it remembers only the last answer. */
+    private static final class KnownFolders {
+        private final Set<String> ids;
+        private String lastFolder = "";
+        private boolean held;
+
+        KnownFolders(Set<String> ids) {
+            this.ids = ids;
+        }
+
+        boolean hold(String path) throws IOException {
+            String folder = path.substring(0, path.lastIndexOf('/') + 1);
+            if (!folder.equals(lastFolder)) {
+                held = false;
+                for (int end = folder.length() - 1; end > 0 && !held; end = folder.lastIndexOf('/', end - 1)) {
+                    held = LocalIds.ofFolderAnywhere(folder.substring(0, end + 1))
+                            .filter(ids::contains)
+                            .isPresent();
+                }
+                lastFolder = folder;
+            }
+            return held;
+        }
     }
 
     /** The numbers of the files that make up whole spans, even if files that are later than {@code time} lie among them. */
@@ -60,8 +96,7 @@ record RenamedPages(TaskContext context, Manifests manifests) {
     }
 
     /** The first few such data files, apart from hard links. */
-    private CustodyResult.Recognized name(List<Changes.Part> now, BiPredicate<FileEntry, Integer> isSuspect)
-            throws IOException {
+    private CustodyResult.Recognized name(List<Changes.Part> now, Suspicion isSuspect) throws IOException {
         List<String> found = new ArrayList<>();
         new SameFiles(context, manifests).forEach(now, (entry, number) -> {
             if (found.size() < Changes.MAX_NAMES

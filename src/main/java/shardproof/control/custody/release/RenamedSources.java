@@ -27,6 +27,7 @@ import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
 import shardproof.store.Stores;
 import shardproof.task.Chunk;
+import shardproof.task.CustodyResult;
 import shardproof.task.CustodyTask;
 import shardproof.task.Task;
 
@@ -34,8 +35,8 @@ import shardproof.task.Task;
  * Searches a local archive for covered files, which stay the same when a folder above them is renamed. Moving one into its
  * obligation's own archive is a repair, so only other archives are searched.
  *
- * <p>Without their manifest, any file that has not changed since their verdict may be one of them. So owed rows count in
- * a new folder only if each such file is shown to come from their home.
+ * <p>Without their manifest, any file that has not changed since their verdict may be one of them. So no such file counts
+ * below the folder that their obligation has recorded, and owed rows count in a new folder only if each such file is shown to come from their home.
  */
 record RenamedSources(Session session, ListingSnapshot listing) {
     CompletableFuture<List<Refusal>> objections(List<Obligation> covering) {
@@ -69,10 +70,24 @@ record RenamedSources(Session session, ListingSnapshot listing) {
 
     private CompletableFuture<List<Refusal>> withoutManifests(List<ClearedFileRule> lost) {
         List<Span> spans = pagesOf(lost).stream().map(Page::span).distinct().toList();
-        return session.run(new CustodyTask.Renamed(spans, verifiedAt(lost), files()))
+        return inSourceFolders(lost)
+                .thenCompose(found -> found.paths().isEmpty()
+                        ? session.run(new CustodyTask.Renamed(spans, verifiedAt(lost), files()))
+                        : completedFuture(found))
                 .thenCompose(found -> found.paths().isEmpty()
                         ? unexplained(lost)
                         : completedFuture(ArchiveFolder.releasedRefusals(found.paths())));
+    }
+
+    private CompletableFuture<CustodyResult.Recognized> inSourceFolders(List<ClearedFileRule> lost) {
+        List<String> ids = lost.stream()
+                .flatMap(rule -> rule.covering().stream())
+                .flatMap(owed -> Stream.ofNullable(owed.sourceFolderId()))
+                .distinct()
+                .toList();
+        return ids.isEmpty()
+                ? completedFuture(new CustodyResult.Recognized(List.of(), false))
+                : session.run(new CustodyTask.InFolders(ids, verifiedAt(lost), files()));
     }
 
     private CompletableFuture<List<Refusal>> unexplained(List<ClearedFileRule> lost) {

@@ -1,0 +1,41 @@
+package shardproof.worker.custody;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import shardproof.store.PathRange;
+import shardproof.store.Store;
+import shardproof.store.local.LocalIds;
+import shardproof.task.CustodyResult;
+import shardproof.task.CustodyTask;
+import shardproof.task.Result;
+
+/** The tasks that ask about a folder which may no longer be one of the job's. */
+final class FolderProbes {
+    private FolderProbes() {}
+
+    static CustodyResult.FolderIds name(CustodyTask.NameFolders task) throws IOException {
+        Map<String, String> ids = new TreeMap<>();
+        for (String folder : task.folders()) {
+            ArchiveProbes.ask(() -> LocalIds.ofFolderAnywhere(folder)).ifPresent(id -> ids.put(folder, id));
+        }
+        return new CustodyResult.FolderIds(ids);
+    }
+
+    static Result.Named findFile(CustodyTask.FindFile task, Store store) throws IOException {
+        return ArchiveProbes.ask(() -> {
+            List<String> found = new ArrayList<>();
+            if (!store.lacks(task.folder())) {
+                store.listing().visit(task.folder(), PathRange.ALL, file -> {
+                    if (!task.except().startsWith(task.folder()) || !file.path().startsWith(task.except())) {
+                        found.add(file.path());
+                    }
+                    return found.isEmpty();
+                });
+            }
+            return new Result.Named(found);
+        });
+    }
+}
