@@ -8,6 +8,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
@@ -24,9 +25,11 @@ import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.ContainerCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.InstanceProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.WebIdentityTokenFileCredentialsProvider;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.profiles.ProfileFileLocation;
@@ -52,6 +55,9 @@ public final class S3Settings {
             Pattern.compile("https://(?:bucket\\.vpce-[a-z0-9-]+\\.(?=.*\\.vpce\\.))?s3(?:-fips)?(?:\\.dualstack)?"
                     + "(?:[.-](?<region>[a-z]{2}(?:-[a-z]+)+-\\d+|external-1))?(?:\\.vpce)?"
                     + "\\.amazonaws\\.com(?:\\.cn)?(?::443)?/*");
+
+    private static final List<String> IDENTITY_PROPERTIES = List.of(
+            "aws_access_key_id", "role_arn", "credential_process", "sso_account_id", "sso_session", "login_session");
 
     private final Map<String, String> variables;
 
@@ -158,6 +164,10 @@ public final class S3Settings {
         }
     }
 
+    /**
+     * The first source that is set up, in the order of the SDK's chain. The chain itself would pass from a source that
+     * fails to the next, such as from a pod's role to its machine's, and keep that other identity.
+     */
     private Credentials.Source credentials(ProfileFile files, String region) {
         String advice = "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE";
         Optional<AwsCredentials> keys = variable("AWS_ACCESS_KEY_ID")
@@ -173,16 +183,36 @@ public final class S3Settings {
                     ? "profile " + profileName() + " gave none; has its sign-in expired, or does its helper fail?"
                     : "there is no profile " + profileName();
         }
-        boolean hasWebIdentity =
-                namedProfile == null && variable("AWS_WEB_IDENTITY_TOKEN_FILE").isPresent();
-        // The SDK's chain would pass from a failing helper to the machine's role, which is another identity.
-        if (!ofMachine || namedProfile != null || (profileHasHelper && !hasWebIdentity)) {
+        if (ofMachine && namedProfile == null && variable("AWS_WEB_IDENTITY_TOKEN_FILE").isPresent()) {
+            return new Credentials.Source(
+                    WebIdentityTokenFileCredentialsProvider::create,
+                    true,
+                    "STS gave none for the role AWS_ROLE_ARN and the token in AWS_WEB_IDENTITY_TOKEN_FILE");
+        }
+        boolean profileIsAbsent =
+                variable("AWS_PROFILE").isPresent() && files.profile(profileName()).isEmpty();
+        if (!ofMachine || namedProfile != null || profileIsAbsent || namesIdentity(files)) {
             return new Credentials.Source(() -> profileProvider(region), profileHasHelper, advice);
         }
-        boolean inContainer = variable("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "AWS_CONTAINER_CREDENTIALS_FULL_URI")
-                .isPresent();
+        if (variable("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "AWS_CONTAINER_CREDENTIALS_FULL_URI")
+                .isPresent()) {
+            return new Credentials.Source(
+                    () -> ContainerCredentialsProvider.builder().build(),
+                    true,
+                    "the container's credential endpoint gave none");
+        }
+        // A node that has started without keys picks up those that are written for it later.
         return new Credentials.Source(
-                () -> DefaultCredentialsProvider.builder().build(), hasWebIdentity || inContainer, advice);
+                () -> namesIdentity(files())
+                        ? profileProvider(region)
+                        : InstanceProfileCredentialsProvider.builder().build(),
+                false,
+                advice);
+    }
+
+    /** A profile may hold nothing but settings, such as a region. */
+    private boolean namesIdentity(ProfileFile files) {
+        return IDENTITY_PROPERTIES.stream().anyMatch(name -> property(files, name).isPresent());
     }
 
     private Optional<String> ownEndpoint(ProfileFile files, String service) {
