@@ -188,6 +188,10 @@ final class HttpExchange {
             Map<String, String> headers = new HashMap<>();
             response.headers()
                     .forEach(field -> headers.putIfAbsent(Ascii.toLowerCase(field.getKey()), field.getValue()));
+            // Google may send each of an object's checksums on a line of its own.
+            headers.computeIfPresent(
+                    ObjectChecksum.GOOGLES_HEADER,
+                    (name, _) -> String.join(",", response.headers().getAll(name)));
             head = new Response(response.status().code(), headers, new byte[0], Duration.ofNanos(now - beganNanos));
             keepAlive = HttpUtil.isKeepAlive(response);
             if (sink != null && head.isSuccess()) {

@@ -28,6 +28,10 @@ record ObjectChecksum(ChecksumAlgorithm algorithm, String value, int parts) {
     /** Asks for the checksum. S3 sends it with a whole object or a HEAD, but not with a range. */
     static final Map<String, String> WANTED = Map.of("x-amz-checksum-mode", "ENABLED");
 
+    static final String GOOGLES_HEADER = "x-goog-hash";
+
+    private static final Pattern GOOGLES_CRC = Pattern.compile("\\bcrc32c=([A-Za-z0-9+/]{6}==)");
+
     /** The cheapest first. */
     private static final List<ChecksumAlgorithm> ALGORITHMS = List.of(
             DefaultChecksumAlgorithm.CRC32C,
@@ -74,7 +78,16 @@ record ObjectChecksum(ChecksumAlgorithm algorithm, String value, int parts) {
                         new ObjectChecksum(algorithm, PART_COUNT.matcher(text).replaceFirst(""), parts));
             }
         }
-        return Optional.empty();
+        return ofGoogle(response);
+    }
+
+    /** Google keeps the CRC32C of every whole object. That of one which it decompresses on the way is of other bytes. */
+    private static Optional<ObjectChecksum> ofGoogle(Response response) {
+        Matcher crc = GOOGLES_CRC.matcher(response.header(GOOGLES_HEADER).orElse(""));
+        String encoding = response.header("x-goog-stored-content-encoding").orElse("identity");
+        return crc.find() && encoding.equals("identity")
+                ? Optional.of(new ObjectChecksum(DefaultChecksumAlgorithm.CRC32C, crc.group(1), 0))
+                : Optional.empty();
     }
 
     /**

@@ -77,6 +77,10 @@ final class S3Client implements AutoCloseable {
             }
         }
 
+        void pause(S3Error throttled, long beganNanos) throws IOException {
+            throttling.pause(throttled.cause(), beganNanos, limiter.bound() == AdaptiveLimiter.LEAST);
+        }
+
         /** A probe does not wait its turn. Any answer but a passing fault shows that the store is up. */
         private Response probe(S3Path root) throws IOException {
             S3Request request = S3Request.listing(new S3Path(root.bucket(), PROBED_FOLDER), 1, Map.of(), Map.of());
@@ -178,7 +182,9 @@ final class S3Client implements AutoCloseable {
             if (isThrottled(request, error) || (error.rejectsKeys() && ++renewals == 1 && credentials.renew(keys))) {
                 continue;
             }
-            if (response.status() == 307 && ++redirects <= MOST_REDIRECTS) {
+            if (error.isUnavailable() && bucket.breaker.isUp()) {
+                bucket.pause(error, beganNanos);
+            } else if (response.status() == 307 && ++redirects <= MOST_REDIRECTS) {
                 redirected = follow(request, response, location.url, otherRegion.orElse(location.region));
             } else if (otherRegion.isPresent() && response.status() <= 400 && ++redirects <= MOST_REDIRECTS) {
                 bucket.location = locate(request.path(), otherRegion.get());
@@ -237,8 +243,7 @@ final class S3Client implements AutoCloseable {
                 bucket.served = true;
             } else if (isThrottled(request, S3Error.of(response))) {
                 load = Load.TURNED_AWAY;
-                bucket.throttling.pause(
-                        S3Error.of(response).cause(), beganNanos, bucket.limiter.bound() == AdaptiveLimiter.LEAST);
+                bucket.pause(S3Error.of(response), beganNanos);
             }
             return response;
         } catch (RetryableException.TimedOut e) {

@@ -86,6 +86,11 @@ record S3Error(int status, String code, String message, Optional<String> region)
         return status == 429 || THROTTLING_CODES.contains(code) || code.contains("Throttl");
     }
 
+    /** Amazon also asks for a lower rate with this code, but a store that is down gives it too. */
+    boolean isUnavailable() {
+        return status == 503 && code.equals("ServiceUnavailable");
+    }
+
     boolean isPassing() {
         return (status >= 500 && status != 501) || status == 408 || PASSING_CODES.contains(code);
     }

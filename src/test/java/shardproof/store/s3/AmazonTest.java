@@ -665,6 +665,25 @@ class AmazonTest {
     }
 
     @Test
+    void anObjectThatIsUnavailableInAStoreThatIsUpIsWaitedFor() throws IOException {
+        AtomicInteger reads = new AtomicInteger();
+        serve(request -> !request.isListing() && reads.incrementAndGet() <= 3 * BRIEF.attempts()
+                ? Answer.error(503, "ServiceUnavailable")
+                : bucket.answer(request));
+
+        assertThat(read(file)).isEqualTo(CONTENT);
+    }
+
+    @Test
+    void googlesChecksumCountsOnEitherLineOfItsHeader() throws IOException {
+        for (String lines : List.of("crc32c=4waSgw==", "md5=JfnnlDI7RTiF9RgfG2JNCw==\r\nx-goog-hash: crc32c=4waSgw==")) {
+            ServedObject sound = ServedObject.of(CONTENT).withHeader("x-goog-hash", lines);
+
+            assertThat(read(put(flipping(sound, 1)))).isEqualTo(CONTENT);
+        }
+    }
+
+    @Test
     void aWorkerThatStartsDuringAnOutageBlamesNoFile() throws IOException {
         serve(_ -> Answer.error(503, "ServiceUnavailable"));
         Store fresh = open(server.environment("http://s3.test"), BRIEF);
