@@ -2,6 +2,7 @@ package shardproof.store;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One look at a store's plans to delete files, which many threads may share. */
@@ -32,5 +33,10 @@ public interface Retention {
     /** False if it is known, without a question about any file, that none in the folder will be deleted. */
     default boolean mayDeleteIn(String folder) throws IOException {
         return true;
+    }
+
+    /** Empty if no key can be taken from the store's files. */
+    default Optional<Keyring> keyring() {
+        return Optional.empty();
     }
 }

@@ -135,6 +135,21 @@ final class Router implements Store {
     }
 
     @Override
+    public Replication replication(String folder, String mirror) throws IOException {
+        return storeOfFolder(folder).replication(folder, mirror);
+    }
+
+    @Override
+    public boolean isReplica(StoredFile file) throws IOException {
+        return storeOf(file.path()).isReplica(file);
+    }
+
+    @Override
+    public boolean needsRestore(StoredFile file) throws IOException {
+        return storeOf(file.path()).needsRestore(file);
+    }
+
+    @Override
     public Map<String, String> sign(String folder, URI url, String service) throws IOException {
         return storeOfFolder(folder).sign(folder, url, service);
     }

@@ -59,6 +59,21 @@ public interface Store extends AutoCloseable {
         throw new UnknownExpiryException(folder + ": the store does not say whether it will delete these files");
     }
 
+    /** Whether the store repeats the deletion of a folder's files in {@code mirror}, which has its name in another bucket. */
+    default Replication replication(String folder, String mirror) throws IOException {
+        return Replication.SPARES;
+    }
+
+    /** Whether the store says that replication has made the file. */
+    default boolean isReplica(StoredFile file) throws IOException {
+        return false;
+    }
+
+    /** Tries whether a read fails until the file has been restored, where its storage class leaves that open. */
+    default boolean needsRestore(StoredFile file) throws IOException {
+        return false;
+    }
+
     /** Drops this machine's cached copy of a file, where it can, so that the next read is no echo of the last. */
     default void uncache(StoredFile file) throws IOException {}
 

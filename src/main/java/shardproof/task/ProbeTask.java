@@ -2,6 +2,7 @@ package shardproof.task;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.Job;
@@ -43,6 +44,15 @@ public sealed interface ProbeTask<R extends Result> extends Task<R> {
      * @param places the names of its store, if they are known. A worker that finds it elsewhere sees a namesake, and cannot tell.
      */
     record AnyArchive(Job layout, List<Place> places) {}
+
+    /**
+     * Answers with one sentence if replication may carry the deletion of any of these sources to its archive.
+     *
+     * @param profiles by folder, those that other jobs name
+     */
+    @JsonTypeName("find-replicas")
+    record FindReplicas(List<MirroredFolders> folders, Map<String, String> profiles)
+            implements ProbeTask<Result.Named> {}
 
     /** Looks for a few seconds for archive objects that need restoring. It answers with one sentence if it finds any. */
     @JsonTypeName("find-cold")

@@ -1,6 +1,7 @@
 package shardproof.store.s3;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.Map;
@@ -58,6 +59,11 @@ final class ListedObject {
         } catch (IOException e) {
             throw disowned ? new ListedButAbsentException(file.path()) : e;
         }
+    }
+
+    /** Shows whether the object can be read now, which a HEAD does not. It must not be empty. */
+    void readFirstByte() throws IOException {
+        WholeRead.readSpan(this, 0, MemorySegment.ofArray(new byte[1]));
     }
 
     /** @throws NoSuchPart if the store does not tell */

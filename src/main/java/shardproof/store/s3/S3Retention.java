@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import shardproof.store.Keyring;
 import shardproof.store.Retention;
 import shardproof.store.StoredFile;
 import shardproof.store.UnknownExpiryException;
@@ -17,6 +19,7 @@ import shardproof.store.s3.HttpTransport.Response;
 final class S3Retention implements Retention {
     private final S3Client client;
     private final boolean amazon;
+    private final S3Keyring keyring;
 
     /** Null if Amazon has not shown it. */
     private final @Nullable Lifecycle lifecycle;
@@ -26,6 +29,7 @@ final class S3Retention implements Retention {
         this.amazon = amazon;
         client.trustEndpoint();
         lifecycle = readLifecycle(new S3Path(folder.bucket(), ""));
+        keyring = new S3Keyring(client, amazon, this::needsHead);
     }
 
     private @Nullable Lifecycle readLifecycle(S3Path bucket) throws IOException {
@@ -69,14 +73,26 @@ final class S3Retention implements Retention {
 
     private @Nullable Instant shownExpiry(StoredFile file) throws IOException {
         S3Path path = S3Path.parse(file.path());
-        if (amazon && lifecycle != null && !lifecycle.mayCover(path.key(), file.size())) {
+        if (!needsHead(file)) {
             return null;
         }
         // This also finds a file that the store lists but no longer has.
         Response head = new ListedObject(client, file).head(Map.of(), Map.of());
+        keyring.note(file, head);
         return (lifecycle == null ? Lifecycle.NONE : lifecycle)
                 .expiry(path.key(), file.size(), new Asked(file, head), AnnouncedExpiry.of(file.path(), head))
                 .orElse(null);
+    }
+
+    private boolean needsHead(StoredFile file) throws IOException {
+        return !amazon
+                || lifecycle == null
+                || lifecycle.mayCover(S3Path.parse(file.path()).key(), file.size());
+    }
+
+    @Override
+    public Optional<Keyring> keyring() {
+        return Optional.of(keyring);
     }
 
     @Override

@@ -183,14 +183,16 @@ public final class S3Settings {
                     ? "profile " + profileName() + " gave none; has its sign-in expired, or does its helper fail?"
                     : "there is no profile " + profileName();
         }
-        if (ofMachine && namedProfile == null && variable("AWS_WEB_IDENTITY_TOKEN_FILE").isPresent()) {
+        if (ofMachine
+                && namedProfile == null
+                && variable("AWS_WEB_IDENTITY_TOKEN_FILE").isPresent()) {
             return new Credentials.Source(
                     WebIdentityTokenFileCredentialsProvider::create,
                     true,
                     "STS gave none for the role AWS_ROLE_ARN and the token in AWS_WEB_IDENTITY_TOKEN_FILE");
         }
-        boolean profileIsAbsent =
-                variable("AWS_PROFILE").isPresent() && files.profile(profileName()).isEmpty();
+        boolean profileIsAbsent = variable("AWS_PROFILE").isPresent()
+                && files.profile(profileName()).isEmpty();
         if (!ofMachine || namedProfile != null || profileIsAbsent || namesIdentity(files)) {
             return new Credentials.Source(() -> profileProvider(region), profileHasHelper, advice);
         }
@@ -212,7 +214,8 @@ public final class S3Settings {
 
     /** A profile may hold nothing but settings, such as a region. */
     private boolean namesIdentity(ProfileFile files) {
-        return IDENTITY_PROPERTIES.stream().anyMatch(name -> property(files, name).isPresent());
+        return IDENTITY_PROPERTIES.stream()
+                .anyMatch(name -> property(files, name).isPresent());
     }
 
     private Optional<String> ownEndpoint(ProfileFile files, String service) {

@@ -16,6 +16,7 @@ import shardproof.store.FolderIdentity;
 import shardproof.store.Listing;
 import shardproof.store.NoSuchBucketException;
 import shardproof.store.Place;
+import shardproof.store.Replication;
 import shardproof.store.Retention;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
@@ -101,6 +102,29 @@ public final class S3Store implements Store {
     @Override
     public Retention retention(String folder) throws IOException {
         return new S3Retention(client, S3Path.parse(folder), client.isAmazons());
+    }
+
+    @Override
+    public Replication replication(String folder, String mirror) throws IOException {
+        return ReplicationRules.between(client, S3Path.parse(folder), S3Path.parse(mirror));
+    }
+
+    @Override
+    public boolean isReplica(StoredFile file) throws IOException {
+        return new ListedObject(client, file)
+                .head(Map.of(), Map.of())
+                .header("x-amz-replication-status")
+                .equals(Optional.of("REPLICA"));
+    }
+
+    @Override
+    public boolean needsRestore(StoredFile file) throws IOException {
+        try {
+            new ListedObject(client, file).readFirstByte();
+            return false;
+        } catch (S3Error.Rejected e) {
+            return e.code().equals("InvalidObjectState");
+        }
     }
 
     @Override

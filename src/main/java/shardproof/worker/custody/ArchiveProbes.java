@@ -17,6 +17,7 @@ import shardproof.store.FolderIdentity;
 import shardproof.store.ListedButAbsentException;
 import shardproof.store.Store;
 import shardproof.store.Stores;
+import shardproof.store.UndecryptableException;
 import shardproof.store.UnknownExpiryException;
 import shardproof.store.WorkerFaultException;
 import shardproof.task.ProbeResult;
@@ -82,6 +83,11 @@ record ArchiveProbes(TaskContext context) {
         return ExpirySearch.run(task, context);
     }
 
+    Result.Named findReplicas(ProbeTask.FindReplicas task) throws IOException {
+        var search = new ReplicaSearch(context.reaching(task.profiles()).store);
+        return new Result.Named(ask(() -> search.find(task.folders())).stream().toList());
+    }
+
     private void requireOwnFiles() throws IOException {
         if (context.job.archiveSettings().table() != null
                 && !context.layout.sourceRoots().isEmpty()) {
@@ -143,6 +149,8 @@ record ArchiveProbes(TaskContext context) {
             throw refuse(e.refusal().code(), e);
         } catch (FileChangedException e) {
             throw refuse(Code.FILE_CHANGED, e);
+        } catch (UndecryptableException e) {
+            throw refuse(Code.FILE_UNREADABLE, e);
         } catch (UnknownExpiryException e) {
             throw refuse(Code.ARCHIVE_EXPIRES, e);
         } catch (IOException e) {

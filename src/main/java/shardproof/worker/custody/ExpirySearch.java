@@ -17,11 +17,13 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.manifest.FileEntry;
 import shardproof.manifest.Node;
 import shardproof.manifest.Page;
 import shardproof.store.FileChangedException;
+import shardproof.store.Keyring;
 import shardproof.store.ListedButAbsentException;
 import shardproof.store.Retention;
 import shardproof.store.Store;
@@ -29,6 +31,7 @@ import shardproof.store.StoreAccessException;
 import shardproof.store.StoredFile;
 import shardproof.store.UnknownExpiryException;
 import shardproof.store.WorkerFaultException;
+import shardproof.task.MirroredFolders;
 import shardproof.task.ProbeResult;
 import shardproof.task.ProbeTask;
 import shardproof.task.Result;
@@ -39,7 +42,8 @@ import shardproof.workstore.EvidenceStore;
 import shardproof.workstore.ReadAhead;
 
 /**
- * Asks the store when an archive's files expire. A file of which it does not tell hides no other file's date.
+ * Asks the store whether an archive's files will last: when they expire, whether their encryption keys work, and whether
+ * they would follow their source's deletion. A file of which it does not tell hides no other file's date.
  */
 final class ExpirySearch {
     private final Store store;
@@ -50,6 +54,11 @@ final class ExpirySearch {
 
     /** What the store has said of one file. */
     private record Told(@Nullable Instant expires, Result.@Nullable Refused untold) {}
+
+    private interface Question {
+        @Nullable
+        Instant expires(StoredFile file) throws IOException;
+    }
 
     private ExpirySearch(Store store, String archive, TaskContext context) {
         this.store = store;
@@ -95,9 +104,57 @@ final class ExpirySearch {
                     Code.ARCHIVE_NOT_DURABLE, archive + " lies on " + memory.get() + ", which is lost at a restart");
         }
         Retention retention = ask(() -> store.retention(archive));
-        if (!ask(() -> retention.mayDeleteIn(archive))) {
-            return;
+        Optional<Keyring> keyring = retention.keyring();
+        if (keyring.isPresent()) {
+            searchWithKeys(task, asked, retention, keyring.get());
+        } else if (ask(() -> retention.mayDeleteIn(archive))) {
+            askOfFiles(task, asked, retention::expires);
         }
+        if (task.part() == 0) {
+            requireNoReplica(asked.layout().sources(), task.shards());
+        }
+    }
+
+    /** Where a sample shows several keys, as when each tenant has its own, it says nothing of the other files' keys. */
+    private void searchWithKeys(ProbeTask.Expiry task, ProbeTask.AnyArchive asked, Retention retention, Keyring keyring)
+            throws IOException {
+        var sample = new KeySample();
+        askOfFiles(task, asked, file -> {
+            if (sample.picks(file)) {
+                keyring.learn(file);
+            }
+            return retention.expires(file);
+        });
+        if (keyring.keys().size() > 1 && !sample.isWhole()) {
+            askOfFiles(task, asked, file -> {
+                keyring.learn(file);
+                return null;
+            });
+        }
+        ReadAhead.forPath(archive)
+                .forEach(
+                        keyring.keys(),
+                        _ -> 0,
+                        key -> ask(() -> {
+                            keyring.requireUsable(key);
+                            return key;
+                        }),
+                        (_, _) -> {});
+    }
+
+    private void requireNoReplica(List<Job.Source> sources, List<Integer> shards) throws IOException {
+        List<MirroredFolders> pairs = shards.stream()
+                .filter(shard -> shard >= 0 && shard < sources.size())
+                .flatMap(shard -> MirroredFolders.of(sources.get(shard).path(), archive).stream())
+                .distinct()
+                .toList();
+        Optional<String> danger = ask(() -> new ReplicaSearch(store).find(pairs));
+        if (danger.isPresent()) {
+            throw refuse(Code.ARCHIVE_EXPIRES, danger.get());
+        }
+    }
+
+    private void askOfFiles(ProbeTask.Expiry task, ProbeTask.AnyArchive asked, Question question) throws IOException {
         EvidenceStore evidence = context.evidence;
         Node node = Node.parse(evidence.get(task.node()));
         String below = node.facts().get(Node.ARCHIVE);
@@ -112,20 +169,19 @@ final class ExpirySearch {
                     .filter(entry -> entry.shard() == FileEntry.ANY_SHARD || shards.contains(entry.shard()))
                     .toList();
             ReadAhead.forPath(archive)
-                    .forEach(
-                            files, _ -> 0, entry -> tell(retention, entry.file().physical()), this::keep);
+                    .forEach(files, _ -> 0, entry -> tell(question, entry.file().physical()), this::keep);
         });
         if (task.part() == 0) {
             ask(() -> new ArchiveListing(context, asked.layout())
-                            .askOfSupportingFiles(files -> tellAll(retention, files)))
+                            .askOfSupportingFiles(files -> tellAll(question, files)))
                     .forEach((file, told) -> keep(FileEntry.unread(file), told));
         }
     }
 
     /** Every shard's rows need a table's metadata and delete files. One that is gone may only have been superseded. */
-    private Map<StoredFile, Told> tellAll(Retention retention, Set<StoredFile> files) throws IOException {
+    private Map<StoredFile, Told> tellAll(Question question, Set<StoredFile> files) throws IOException {
         Map<StoredFile, Told> all = new LinkedHashMap<>();
-        ReadAhead.forPath(archive).forEach(List.copyOf(files), _ -> 0, file -> tell(retention, file), (file, told) -> {
+        ReadAhead.forPath(archive).forEach(List.copyOf(files), _ -> 0, file -> tell(question, file), (file, told) -> {
             context.counters.listed(1);
             if (told.untold() != null && told.untold().refusals().getFirst().code() == Code.FILE_CHANGED) {
                 throw new FileChangedException(file.path());
@@ -156,10 +212,10 @@ final class ExpirySearch {
     }
 
     /** Only a store that is out of reach ends the search. */
-    private static Told tell(Retention retention, StoredFile file) throws IOException {
+    private static Told tell(Question question, StoredFile file) throws IOException {
         try {
             return new Told(
-                    ask(() -> Optional.ofNullable(retention.expires(file))).orElse(null), null);
+                    ask(() -> Optional.ofNullable(question.expires(file))).orElse(null), null);
         } catch (RefusalException e) {
             if (e.getCause() instanceof StoreAccessException) {
                 throw e;

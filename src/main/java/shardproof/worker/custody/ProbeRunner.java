@@ -20,6 +20,7 @@ public final class ProbeRunner {
             case ProbeTask.FindCold _ ->
                 new Result.Named(Stream.ofNullable(ColdObjects.find(context.store, context.job))
                         .toList());
+            case ProbeTask.FindReplicas task -> new ArchiveProbes(context).findReplicas(task);
             case ProbeTask.Identify task -> new ArchiveProbes(context).identify(task);
         };
     }

@@ -676,7 +676,8 @@ class AmazonTest {
 
     @Test
     void googlesChecksumCountsOnEitherLineOfItsHeader() throws IOException {
-        for (String lines : List.of("crc32c=4waSgw==", "md5=JfnnlDI7RTiF9RgfG2JNCw==\r\nx-goog-hash: crc32c=4waSgw==")) {
+        for (String lines :
+                List.of("crc32c=4waSgw==", "md5=JfnnlDI7RTiF9RgfG2JNCw==\r\nx-goog-hash: crc32c=4waSgw==")) {
             ServedObject sound = ServedObject.of(CONTENT).withHeader("x-goog-hash", lines);
 
             assertThat(read(put(flipping(sound, 1)))).isEqualTo(CONTENT);

@@ -36,7 +36,8 @@ class IdentityTest {
         private Signer() {}
 
         static void main() throws IOException {
-            try (var keys = new Credentials(S3Settings.fromEnvironment().resolve().credentials(), RetryPolicy.STANDARD)) {
+            try (var keys =
+                    new Credentials(S3Settings.fromEnvironment().resolve().credentials(), RetryPolicy.STANDARD)) {
                 System.out.println("signs as " + keys.current().accessKeyId());
             }
         }
@@ -66,17 +67,25 @@ class IdentityTest {
         Map<String, String> variables = command.environment();
         variables.clear();
         variables.putAll(Map.of(
-                "AWS_REGION", "us-east-1",
-                "AWS_ENDPOINT_URL", url,
-                "AWS_ENDPOINT_URL_STS", url,
-                "AWS_EC2_METADATA_SERVICE_ENDPOINT", url,
-                "AWS_ROLE_ARN", "arn:aws:iam::123456789012:role/pod",
-                "AWS_CONFIG_FILE", config.toString(),
-                "AWS_SHARED_CREDENTIALS_FILE", folder.resolve("absent").toString()));
+                "AWS_REGION",
+                "us-east-1",
+                "AWS_ENDPOINT_URL",
+                url,
+                "AWS_ENDPOINT_URL_STS",
+                url,
+                "AWS_EC2_METADATA_SERVICE_ENDPOINT",
+                url,
+                "AWS_ROLE_ARN",
+                "arn:aws:iam::123456789012:role/pod",
+                "AWS_CONFIG_FILE",
+                config.toString(),
+                "AWS_SHARED_CREDENTIALS_FILE",
+                folder.resolve("absent").toString()));
         variables.put(variable, variable.endsWith("URI") ? url + "/pod" : token.toString());
         Process process = command.start();
         try {
-            assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).contains("signs as " + identity);
+            assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
+                    .contains("signs as " + identity);
         } finally {
             process.destroy();
             mock.stop(0);
@@ -87,13 +96,12 @@ class IdentityTest {
         exchange.getRequestBody().readAllBytes();
         String path = exchange.getRequestURI().getPath();
         boolean fails = !path.startsWith("/latest/") && failures.getAndDecrement() > 0;
-        String body =
-                switch (path) {
-                    case "/" -> STS_KEYS;
-                    case "/pod" -> JSON_KEYS.formatted("pod");
-                    case "/latest/api/token", "/latest/meta-data/iam/security-credentials/" -> "name";
-                    default -> JSON_KEYS.formatted("machine");
-                };
+        String body = switch (path) {
+            case "/" -> STS_KEYS;
+            case "/pod" -> JSON_KEYS.formatted("pod");
+            case "/latest/api/token", "/latest/meta-data/iam/security-credentials/" -> "name";
+            default -> JSON_KEYS.formatted("machine");
+        };
         byte[] bytes = (fails ? "<ErrorResponse/>" : body).getBytes(UTF_8);
         exchange.sendResponseHeaders(fails ? 400 : 200, bytes.length);
         try (var out = exchange.getResponseBody()) {

@@ -40,6 +40,14 @@ class ColdObjectsTest {
             bucket.objects().put("archive/z", warm.withHeader("x-amz-storage-class", "GLACIER"));
 
             assertThat(ColdObjects.find(store, job)).contains("s3://bucket/archive/z", "GLACIER");
+
+            bucket.objects().put("archive/z", warm.withHeader("x-amz-storage-class", "INTELLIGENT_TIERING"));
+            assertThat(ColdObjects.find(store, job)).isNull();
+
+            server.handle(request -> request.key().equals("archive/z")
+                    ? LoopbackS3.Answer.error(403, "InvalidObjectState")
+                    : bucket.answer(request));
+            assertThat(ColdObjects.find(store, job)).contains("s3://bucket/archive/z", "INTELLIGENT_TIERING");
         }
     }
 }

@@ -121,6 +121,8 @@ final class CustodyStep {
         new OutdatedStep(candidates).inspect();
         return CompletableFuture.allOf(
                 due.archive() ? archiveTests.get() : Futures.done(),
+                candidates.objectIfFailed(
+                        candidates.shards(), new ReplicaStep(candidates).inspect(covering, open.values())),
                 nameTables()
                         .thenCompose(named -> candidates.objectIfFailed(
                                 candidates.shards(),

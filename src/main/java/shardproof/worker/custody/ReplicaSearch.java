@@ -1,0 +1,88 @@
+package shardproof.worker.custody;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import shardproof.store.Listing;
+import shardproof.store.NoSuchBucketException;
+import shardproof.store.PathRange;
+import shardproof.store.Store;
+import shardproof.store.StoredFile;
+import shardproof.store.Stores;
+import shardproof.task.MirroredFolders;
+import shardproof.workstore.ReadAhead;
+
+/** Asks whether a store would repeat the deletion of a source in an archive. It takes a few requests for each pair of folders. */
+record ReplicaSearch(Store store) {
+    /** So many files of a folder are asked whether they are replicas, where the store shows no rules. */
+    private static final int SAMPLE = 16;
+
+    /** Why a deletion may reach an archive; empty if none can. */
+    Optional<String> find(List<MirroredFolders> pairs) throws IOException {
+        List<String> dangers = new ArrayList<>();
+        ReadAhead.forPath(Stores.S3_SCHEME)
+                .forEach(pairs, _ -> 0, this::danger, (_, danger) -> danger.ifPresent(dangers::add));
+        return dangers.stream().findFirst();
+    }
+
+    private Optional<String> danger(MirroredFolders pair) throws IOException {
+        Listing listing = store.listing();
+        Optional<List<StoredFile>> copies = firstFiles(listing, pair.archive());
+        if (isEmpty(copies)) {
+            return Optional.empty();
+        }
+        Optional<List<StoredFile>> originals = firstFiles(listing, pair.source());
+        if (isEmpty(originals)) {
+            return Optional.empty();
+        }
+        String effect = "deleting " + pair.source() + " would delete the archive's files in " + pair.archive();
+        return switch (store.replication(pair.source(), pair.archive())) {
+            case SPARES -> Optional.empty();
+            case CARRIES_DELETIONS ->
+                Optional.of(effect + ", since a replication rule of its bucket replicates deletions. Turn off"
+                        + " that rule's delete marker replication, or remove the rule");
+            // Nothing but its name is known of a source that was given up long ago.
+            case HIDDEN ->
+                originals.isPresent() || anyIsReplica(copies)
+                        ? Optional.of("the store does not say whether replication is set up so that " + effect
+                                + ". Grant s3:GetReplicationConfiguration on the source's bucket")
+                        : Optional.empty();
+            case UNTOLD ->
+                anyIsReplica(copies)
+                        ? Optional.of(pair.archive() + " holds replicas, and the store does not show whether it"
+                                + " would repeat the deletion of " + pair.source() + " there. Copy the archive to a"
+                                + " folder that has another name than the source's, and verify it there")
+                        : Optional.empty();
+        };
+    }
+
+    private boolean anyIsReplica(Optional<List<StoredFile>> files) throws IOException {
+        for (StoredFile file : files.orElse(List.of())) {
+            if (store.isReplica(file)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isEmpty(Optional<List<StoredFile>> files) {
+        return files.isPresent() && files.get().isEmpty();
+    }
+
+    /** Absent if the folder is closed to this worker. */
+    private Optional<List<StoredFile>> firstFiles(Listing listing, String folder) throws IOException {
+        List<StoredFile> files = new ArrayList<>();
+        try {
+            listing.visit(folder, PathRange.ALL, file -> files.add(file) && files.size() < SAMPLE);
+            return Optional.of(files);
+        } catch (NoSuchBucketException e) {
+            return Optional.of(List.of());
+        } catch (IOException e) {
+            if (Stores.isOffLimits(e)) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+}

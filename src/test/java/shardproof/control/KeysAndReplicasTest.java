@@ -1,0 +1,248 @@
+package shardproof.control;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import javax.net.ServerSocketFactory;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.Request;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
+import shardproof.format.TestColumn;
+import shardproof.format.TestFile;
+import shardproof.job.Job;
+import shardproof.job.JobFile;
+import shardproof.store.Stores;
+import shardproof.store.server.Bucket;
+import shardproof.store.server.LoopbackS3;
+import shardproof.store.server.LoopbackS3.Answer;
+import shardproof.store.server.ServedObject;
+
+/** What can take an archive away although every listing stays the same: its encryption key, and replication from its source. */
+class KeysAndReplicasTest {
+    private static final String KEY = "x-amz-server-side-encryption-aws-kms-key-id";
+    private static final String MARKERS = "<DeleteMarkerReplication><Status>%s</Status></DeleteMarkerReplication>";
+    private static final Answer NO_RULES = Answer.error(404, "ReplicationConfigurationNotFoundError");
+
+    private final Map<String, Bucket> buckets = new ConcurrentHashMap<>();
+    private final Set<String> disabledKeys = ConcurrentHashMap.newKeySet();
+    private final List<LoopbackS3.Request> requests = new CopyOnWriteArrayList<>();
+    private volatile Answer rulesOfSource = NO_RULES;
+
+    @TempDir
+    private Path folder;
+
+    private LoopbackS3 server;
+    private LocalService service;
+
+    @BeforeEach
+    void start() throws IOException {
+        server = new LoopbackS3(ServerSocketFactory.getDefault(), 1, this::answer);
+        service = LocalService.open(folder.resolve("state"), Stores.open(server.environment("http://127.0.0.1")), 2);
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        service.close();
+        server.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"common", "rare"})
+    void eachKeyIsTriedOnceAndOneThatFailsStopsTheGate(String disabled) throws IOException {
+        for (int id = 0; id < 20; id++) {
+            put("src/export/" + id, row(id));
+            put("arc/rows/" + id, row(id).withHeader(KEY, id == 13 ? "rare" : "common"));
+        }
+        Job job = verify("notes", "src/export/", "arc/rows/");
+
+        disabledKeys.add(disabled);
+        Refusal refusal = requireNonNull(check(job));
+        assertThat(refusal.code()).isEqualTo(Code.FILE_UNREADABLE);
+        assertThat(refusal.reason()).contains("the key " + disabled);
+
+        disabledKeys.clear();
+        requests.clear();
+        assertThat(check(job)).isNull();
+        assertThat(requests)
+                .filteredOn(request ->
+                        request.method().equals("GET") && request.key().startsWith("rows/"))
+                .hasSize(2);
+    }
+
+    @Test
+    void anArchiveThatHasMovedToAColdTierPassesWhileItsKeyWorks() throws IOException {
+        put("src/export/1", row(1));
+        ServedObject encrypted = row(1).withHeader(KEY, "common");
+        put("arc/rows/1", encrypted);
+        Job job = verify("notes", "src/export/", "arc/rows/");
+        put("arc/rows/1", encrypted.withHeader("x-amz-storage-class", "DEEP_ARCHIVE"));
+
+        disabledKeys.add("common");
+        assertThat(check(job)).extracting(Refusal::code).isEqualTo(Code.FILE_UNREADABLE);
+        disabledKeys.clear();
+        assertThat(check(job)).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Enabled, <Filter/>, Enabled, arc, true",
+        "Enabled, <Prefix>exp</Prefix>, , arc, true",
+        "Enabled, <Filter><Prefix>export/1</Prefix></Filter>, Enabled, arc, true",
+        "Enabled, <Filter/><DeleteReplication><Status>Enabled</Status></DeleteReplication>, Disabled, arc, true",
+        "Enabled, <Filter/>, Disabled, arc, false",
+        "Disabled, <Filter/>, Enabled, arc, false",
+        "Enabled, <Filter><And><Prefix>logs/</Prefix></And></Filter>, Enabled, arc, false",
+        "Enabled, <Filter/>, Enabled, other-arc, false"
+    })
+    void aReplicaPassesOnlyIfNoRuleCarriesDeletionsToIt(
+            String status, String filter, @Nullable String markers, String destination, boolean refused)
+            throws IOException {
+        put("src/export/1", row(1));
+        put("arc/export/1", replica(1));
+        Job job = verify("notes", "src/export/", "arc/export/");
+        rulesOfSource = rule(status, filter + (markers == null ? "" : MARKERS.formatted(markers)), destination);
+
+        assertRefused(job, refused ? "replicates deletions" : null);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "403, AccessDenied, false, s3:GetReplicationConfiguration",
+        "501, NotImplemented, true, holds replicas",
+        "501, NotImplemented, false,",
+        "404, ReplicationConfigurationNotFoundError, true,"
+    })
+    void aStoreThatShowsNoRules(int status, String code, boolean isReplica, @Nullable String reason)
+            throws IOException {
+        put("src/export/1", row(1));
+        put("arc/export/1", isReplica ? replica(1) : row(1));
+        rulesOfSource = Answer.error(status, code);
+
+        assertRefused(verify("notes", "src/export/", "arc/export/"), reason);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"arc/rows/", "arc/"})
+    void anArchiveUnderOtherNamesNeedsNoRightToTheRules(String archive) throws IOException {
+        put("src/export/1", row(1));
+        put("arc/rows/1", row(1));
+        rulesOfSource = Answer.error(403, "AccessDenied");
+
+        assertRefused(verify("notes", "src/export/", archive), null);
+    }
+
+    /** One job's source is replicated to the other's archive. Whichever comes second is stopped. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replicationBetweenTwoJobsStopsTheSecondGate(boolean sourceFirst) throws IOException {
+        put("src/export/1", row(1));
+        put("lake/rows/1", row(1));
+        put("other/dump/1", row(1));
+        put("arc/export/1", replica(1));
+        Job ofSource = verify("source", "src/export/", "lake/rows/");
+        Job ofReplica = verify("replica", "other/dump/", "arc/export/");
+        rulesOfSource = rule("Enabled", "<Filter/>" + MARKERS.formatted("Enabled"), "arc");
+
+        assertRefused(sourceFirst ? ofSource : ofReplica, null);
+        assertRefused(sourceFirst ? ofReplica : ofSource, "replicates deletions");
+
+        rulesOfSource = NO_RULES;
+        assertRefused(sourceFirst ? ofReplica : ofSource, null);
+    }
+
+    private Answer answer(LoopbackS3.Request request) {
+        requests.add(request);
+        if (request.query().containsKey("replication")) {
+            return request.bucket().equals("src") ? rulesOfSource : NO_RULES;
+        }
+        Bucket bucket = bucket(request.bucket());
+        ServedObject object = bucket.objects().get(request.key());
+        boolean reads = request.method().equals("GET");
+        if (object != null && (reads || request.headers().containsKey("x-amz-checksum-mode"))) {
+            if (reads && object.headers().containsKey("x-amz-storage-class")) {
+                return Answer.error(403, "InvalidObjectState");
+            }
+            if (disabledKeys.contains(object.headers().getOrDefault(KEY, ""))) {
+                return Answer.error(400, "KMS.DisabledException");
+            }
+        }
+        return bucket.answer(request);
+    }
+
+    private static Answer rule(String status, String settings, String destination) {
+        return Answer.text(
+                200,
+                "<ReplicationConfiguration><Rule>" + settings + "<Status>" + status + "</Status><Destination><Bucket>"
+                        + "arn:aws:s3:::" + destination + "</Bucket></Destination></Rule></ReplicationConfiguration>");
+    }
+
+    private static ServedObject row(long id) throws IOException {
+        return ServedObject.of(new TestFile(TestColumn.longs("id", id)).bytes());
+    }
+
+    private static ServedObject replica(long id) throws IOException {
+        return row(id).withHeader("x-amz-replication-status", "REPLICA");
+    }
+
+    private void put(String path, ServedObject object) {
+        int slash = path.indexOf('/');
+        bucket(path.substring(0, slash)).objects().put(path.substring(slash + 1) + ".parquet", object);
+    }
+
+    private Bucket bucket(String name) {
+        return buckets.computeIfAbsent(name, _ -> new Bucket());
+    }
+
+    private Job verify(String name, String source, String archive) throws IOException {
+        JobFile file =
+                JobFile.load(Files.writeString(folder.resolve(name + ".yaml"), """
+                name: %s
+                columns: {id: int}
+                key: id
+                shards: {count: 1, column: id, rule: modulo}
+                source: {path: 's3://%s', assume: [complete-listing]}
+                archive: {path: 's3://%s', assume: [visible-expiry, separate-copy]}
+                """.formatted(name, source, archive)));
+        service.call(new Request.Verify(file.job(), file.map(), List.of(0), false, false));
+        while (service.call(new Request.Status(name, null, null, true)).finishedRun() == 0) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+        }
+        return file.job();
+    }
+
+    private @Nullable Refusal check(Job job) {
+        var outcome = service.call(new Request.Check(job, List.of(new Request.Claim(0, null, null)), false))
+                .outcomes()
+                .getFirst();
+        return outcome.refusal() == null ? null : new Refusal(requireNonNull(outcome.code()), outcome.refusal());
+    }
+
+    /** Takes some words of the reason, or null if the gate is to pass. */
+    private void assertRefused(Job job, @Nullable String reason) {
+        Refusal refusal = check(job);
+        if (reason == null) {
+            assertThat(refusal).isNull();
+        } else {
+            assertThat(refusal).extracting(Refusal::code).isEqualTo(Code.ARCHIVE_EXPIRES);
+            assertThat(requireNonNull(refusal).reason()).contains(reason);
+        }
+    }
+}
