@@ -14,7 +14,10 @@ public enum Assumption {
     SEPARATE_COPY("separate-copy", true),
 
     /** The archive's readers are told the types of the columns that only folders hold, and do not guess them. */
-    TYPED_FOLDERS("typed-folders", true);
+    TYPED_FOLDERS("typed-folders", true),
+
+    /** The side's endpoint or mount leads every worker to one store, and never to an older copy. Either side may have it. */
+    ONE_STORE("one-store", true);
 
     private final String text;
     private final boolean ofArchive;
@@ -29,13 +32,23 @@ public enum Assumption {
                 .filter(each -> each.text.equalsIgnoreCase(text))
                 .findFirst()
                 .orElseThrow(() -> new BadInputException(
-                        "unknown assumption '%s': a source takes %s, and the archive takes %s, %s and %s"
-                                .formatted(text, COMPLETE_LISTING, VISIBLE_EXPIRY, SEPARATE_COPY, TYPED_FOLDERS)));
+                        "unknown assumption '%s': a source takes %s, the archive takes %s, %s and %s, and both take %s"
+                                .formatted(
+                                        text,
+                                        COMPLETE_LISTING,
+                                        VISIBLE_EXPIRY,
+                                        SEPARATE_COPY,
+                                        TYPED_FOLDERS,
+                                        ONE_STORE)));
     }
 
     /** Throws a {@code BadInputException} unless this side may have the assumption. */
     void checkSide(boolean archive) {
-        JobRules.require(ofArchive == archive, "%s belongs under '%s'", text, ofArchive ? "archive" : "source");
+        JobRules.require(
+                this == ONE_STORE || ofArchive == archive,
+                "%s belongs under '%s'",
+                text,
+                ofArchive ? "archive" : "source");
     }
 
     @JsonValue

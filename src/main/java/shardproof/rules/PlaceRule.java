@@ -24,7 +24,6 @@ import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.job.TableSettings;
 import shardproof.store.Place;
-import shardproof.store.Stores;
 
 /**
  * Where a job's folders lie, and so which nodes may work for it and which clients may delete. Each top folder is at the
@@ -98,14 +97,6 @@ public final class PlaceRule {
 
     public List<Folder> folders() {
         return Collections.unmodifiableList(folders);
-    }
-
-    /** Whether a folder lies on S3 that is not known to be Amazon's. */
-    public boolean anyOtherS3() {
-        return folders.stream()
-                .filter(folder -> Stores.isRemote(folder.path()))
-                .anyMatch(folder -> folder.places().isEmpty()
-                        || folder.places().stream().anyMatch(place -> place.kind() != Place.Kind.AMAZON));
     }
 
     public List<Folder> open() {

@@ -1,6 +1,7 @@
 package shardproof.rules;
 
 import static shardproof.job.Assumption.COMPLETE_LISTING;
+import static shardproof.job.Assumption.ONE_STORE;
 import static shardproof.job.Assumption.SEPARATE_COPY;
 import static shardproof.job.Assumption.VISIBLE_EXPIRY;
 
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
@@ -20,6 +22,8 @@ import shardproof.job.Assumption;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Locations;
+import shardproof.job.SideSettings;
+import shardproof.job.TableSettings;
 import shardproof.store.Place;
 import shardproof.store.Stores;
 
@@ -29,6 +33,10 @@ import shardproof.store.Stores;
  */
 public final class StoreRule {
     private static final String THEN = ", and then verify again, which reads no file anew";
+
+    public static final String TWO_WORKERS_OR_ONE_STORE =
+            "Either run a second worker, under another name, that can read the folder, or add " + ONE_STORE
+                    + " to `assume` on that side of the job once you have checked that no replica or cache answers for its store";
 
     private final Job job;
     private final IntFunction<List<Place>> places;
@@ -63,6 +71,10 @@ public final class StoreRule {
                     || other.isServedMount()
                     || ((isStacked() || other.isStacked()) && !places.equals(other.places));
             return mounted || !(isAmazon() || other.isAmazon() || (isLocalDisk() && other.isLocalDisk()));
+        }
+
+        private boolean isInStoreOf(Side other) {
+            return places.isEmpty() ? folder.equals(other.folder) : other.places.containsAll(places);
         }
 
         private boolean isAmazon() {
@@ -136,6 +148,26 @@ public final class StoreRule {
         return Stores.isRemote(job.archivePath())
                 && !assumes(FileRole.ARCHIVE, VISIBLE_EXPIRY)
                 && !side(FileRole.ARCHIVE).isKnown();
+    }
+
+    /** Whether a cluster's gate needs two workers' views of a shard's source or of the archive. */
+    public boolean needsTwoWorkers(int owner) {
+        return hasFolder(owner) && mayBeTwoStores(side(owner), job.settingsOf(owner));
+    }
+
+    /** The same for any job's folder. A record's settings cannot be edited, so this job's word on the same store counts too. */
+    public boolean needsTwoWorkers(Side side, SideSettings settings) {
+        return mayBeTwoStores(side, settings)
+                && Stream.concat(Stream.of(FileRole.ARCHIVE), job.shards().stream())
+                        .filter(owner -> hasFolder(owner) && assumes(owner, ONE_STORE))
+                        .noneMatch(owner -> side.isInStoreOf(side(owner)));
+    }
+
+    /** Why nothing may rest on a folder that only this worker has seen. */
+    public static String ofOneWorker(String folder, String worker) {
+        return folder + ": only the worker " + worker
+                + " has looked at this folder, and it may be reaching an older copy. " + TWO_WORKERS_OR_ONE_STORE
+                + THEN;
     }
 
     /**
@@ -223,11 +255,25 @@ public final class StoreRule {
         return steps.isEmpty() ? "" : "In the job file, " + String.join("; ", steps);
     }
 
+    /** A table's catalog is a server of its own, wherever the files lie. */
+    private static boolean mayBeTwoStores(Side side, SideSettings settings) {
+        TableSettings table = settings.table();
+        return !settings.assume().contains(ONE_STORE)
+                && (!(side.isAmazon() || side.isLocalDisk()) || (table != null && table.catalog() != null));
+    }
+
+    private boolean hasFolder(int owner) {
+        return owner == FileRole.ARCHIVE
+                || (job.sources().get(owner).path() != null
+                        && !job.sources().get(owner).readsDatabase());
+    }
+
     private boolean assumes(int owner, Assumption assumption) {
         return job.settingsOf(owner).assume().contains(assumption);
     }
 
-    private Side side(int owner) {
+    /** Of the archive, or of a shard that has a source path. */
+    public Side side(int owner) {
         String path = owner == FileRole.ARCHIVE
                 ? job.archivePath()
                 : Objects.requireNonNull(job.sources().get(owner).path());

@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Parallel;
@@ -114,6 +115,12 @@ public final class Planner {
             notes.add("No shard would be released, since the archive's store is not known to show every lifetime. "
                     + rule.advice(false) + ".");
         }
+        Stream.concat(Stream.of(FileRole.ARCHIVE), open.stream())
+                .filter(rule::needsTwoWorkers)
+                .findFirst()
+                .ifPresent(owner -> notes.add(
+                        "A cluster with one worker would release no shard, since a worker may reach an older copy of "
+                                + rule.side(owner).folder() + ". " + StoreRule.TWO_WORKERS_OR_ONE_STORE + "."));
         if (twinsMatter && !twins) {
             notes.add("If the archive holds byte copies of source files, it must also assume "
                     + Assumption.SEPARATE_COPY + ". The sample shows none.");

@@ -12,6 +12,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +36,11 @@ class FindingsOnNodesTest extends OnNodes {
     @AfterEach
     void endStalls() {
         goOn.countDown();
+    }
+
+    @BeforeEach
+    void letOneWorkerRelease() throws IOException {
+        site.write("job.yaml", ONE_STORE_JOB);
     }
 
     @ParameterizedTest

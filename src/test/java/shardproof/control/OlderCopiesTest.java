@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,11 @@ import shardproof.workstore.MemoryStore;
 @Tag("slow")
 class OlderCopiesTest extends OnNodes {
     private final WatchedStore copy = at(COPY);
+
+    @BeforeEach
+    void letOneWorkerRelease() throws IOException {
+        site.write("job.yaml", ONE_STORE_JOB);
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 4})

@@ -33,6 +33,10 @@ abstract class OnNodes extends OnSite {
     /** The site's archive holds byte copies, which on a file server need the operator's word. */
     static final String JOB = Site.JOB.replace("archive:\n", "archive:\n  assume: [separate-copy]\n");
 
+    /** The same for a test whose gate has only one worker. */
+    static final String ONE_STORE_JOB = JOB.replace("[separate-copy]", "[separate-copy, one-store]")
+            .replace("source:\n", "source:\n  assume: [one-store]\n");
+
     static final String LATE = "source/shard=1/z-late";
 
     static final WatchedStore.Step DENY = () -> {
@@ -111,6 +115,10 @@ abstract class OnNodes extends OnSite {
     }
 
     void join(String name, WatchedStore store) {
+        join(name, store, name);
+    }
+
+    void join(String name, WatchedStore store, String folder) {
         Worker.Runner runner = (given, context, beforeFile) -> {
             beforeTask.accept(name, given.task());
             if (!(given.task() instanceof ListingTask.Locate)) {
@@ -127,7 +135,7 @@ abstract class OnNodes extends OnSite {
             beforeWorkersRequest.accept(request);
             return request;
         });
-        workers.add(Worker.start(name, line, store, site.path(name), 2, Executors.newCachedThreadPool(), runner));
+        workers.add(Worker.start(name, line, store, site.path(folder), 2, Executors.newCachedThreadPool(), runner));
         Site.await(
                 () -> workerStates().stream().anyMatch(worker -> worker.name().equals(name)));
     }
@@ -150,7 +158,7 @@ abstract class OnNodes extends OnSite {
                 .toList();
     }
 
-    private List<Reply.WorkerStatus> workerStates() {
+    List<Reply.WorkerStatus> workerStates() {
         return api.call(new Request.Overview()).workers();
     }
 

@@ -30,7 +30,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.UnavailableException;
 import shardproof.common.Code;
-import shardproof.common.KnownBug;
 import shardproof.control.WatchedStore.Moment;
 import shardproof.store.Place;
 import shardproof.store.StoreDownException;
@@ -143,14 +142,19 @@ class RepeatedListingsTest extends OnNodes {
     }
 
     @Test
-    @KnownBug("a worker on a stale copy is believed once the only other one is gone")
     void norOneWhoseOnlyPeerIsGone() throws IOException {
         site.write(LATE, List.of(Row.of(1, 9)));
         join("sound", sound);
         dismissWorkers();
         verifyOnACopy(odd);
 
+        assertThatThrownBy(() -> site.release(1, null))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContainingAll("only the worker odd", "a second worker", "one-store");
+
+        join("sound", sound);
         assertThat(site.release(1, null).refusal()).isNotNull();
+        assertThat(site.release(0, null).refusal()).isNull();
     }
 
     @Test
@@ -164,7 +168,7 @@ class RepeatedListingsTest extends OnNodes {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void theGateListsOnceOnAmazonAndOnThreeWorkersElsewhere(boolean amazon) throws IOException {
+    void theGateListsOnceOnAmazonAndOnTwoWorkersElsewhere(boolean amazon) throws IOException {
         MemoryStore objects = new MemoryStore();
         Place place = amazon ? Place.AMAZON : BALANCER;
         moveToBucket(objects, place);
@@ -173,17 +177,17 @@ class RepeatedListingsTest extends OnNodes {
         Queue<String> listers = listersOf("/archive/");
 
         assertThat(site.release(0, null).refusal()).isNull();
-        assertThat(listers).hasSize(amazon ? 1 : 3).doesNotHaveDuplicates();
+        assertThat(listers).hasSize(amazon ? 1 : 2).doesNotHaveDuplicates();
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
+    @ValueSource(ints = {1, 2})
     void eachOfTheGatesListingsCanVoid(int realListing) throws IOException {
         for (String side : List.of("source", "archive")) {
             MemoryStore objects = new MemoryStore();
             moveToBucket(objects, BALANCER);
             WatchedStore balanced = through(objects, BALANCER);
-            join("sound", balanced);
+            joinMany("sound", 2, balanced);
             assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
             // The real store has a late source file, or has lost an archive file.
             objects.objects.put(

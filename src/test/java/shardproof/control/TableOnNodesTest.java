@@ -199,6 +199,7 @@ class TableOnNodesTest extends OnNodes {
             join("odd", odd);
             assertThat(site.check(0, null).code()).isEqualTo(Code.PLACE_DIFFERS);
 
+            join("second", odd);
             site.verifyAs(TABLE_JOB.formatted(settings + ", at: ['" + url + "']"));
             assertThat(site.check(0, null).refusal()).isNull();
         } finally {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,11 @@ import shardproof.workstore.MemoryStore;
 class WorkerPlacesTest extends OnNodes {
     private static final String VOLUME = "source/shard=1/volume/";
     private static final Place UNMOUNTED = new Place("/ (ext4) on odd");
+
+    @BeforeEach
+    void letOneWorkerRelease() throws IOException {
+        site.write("job.yaml", ONE_STORE_JOB);
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -7,7 +7,6 @@ import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -134,18 +133,6 @@ class PlaceRuleTest {
             assertThat(new PlaceRule(job(JOB), PINS).refusal(Map.of("client", folders.ofDeletions(store)), _ -> true))
                     .isNotNull();
         }
-    }
-
-    @Test
-    void anyS3ThatIsNotKnownToBeAmazonsCounts() throws IOException {
-        Map<String, String> amazon = Map.of(SOURCE, "amazon", ARCHIVE, "amazon");
-
-        assertThat(List.of(
-                        new PlaceRule(job(JOB), PINS),
-                        new PlaceRule(job(JOB), Map.of(ARCHIVE, "amazon")),
-                        new PlaceRule(job(JOB + "  at: [amazon, https://proxy]\n"), amazon)))
-                .allMatch(PlaceRule::anyOtherS3);
-        assertThat(new PlaceRule(job(JOB), amazon).anyOtherS3()).isFalse();
     }
 
     private static Map<String, Map<String, Place>> nodes(String kind, String places) {

@@ -2,6 +2,7 @@ package shardproof.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.job.Assumption.COMPLETE_LISTING;
+import static shardproof.job.Assumption.ONE_STORE;
 import static shardproof.job.Assumption.SEPARATE_COPY;
 import static shardproof.job.Assumption.VISIBLE_EXPIRY;
 
@@ -17,6 +18,7 @@ import shardproof.job.Assumption;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.SideSettings;
+import shardproof.job.TableSettings;
 import shardproof.store.Place;
 
 /** Which stores are believed without a count or an assumption. */
@@ -100,6 +102,47 @@ class StoreRuleTest {
         assertThat(new StoreRule(job, _ -> List.of(Place.AMAZON, PLACES.get("minio"))).lacksExpiry())
                 .isTrue();
         assertThat(new StoreRule(job, _ -> List.of()).lacksCount(0)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"amazon, false", "disk, false", "nfs, true", "minio, true", "fuse, true"})
+    void aSideNeedsTwoWorkersUnlessItsPlaceOrTheOperatorSaysThatItIsOneStore(String place, boolean needsTwo) {
+        assertThat(rule(place, "amazon", null).needsTwoWorkers(0)).isEqualTo(needsTwo);
+        assertThat(rule("amazon", place, null).needsTwoWorkers(FileRole.ARCHIVE))
+                .isEqualTo(needsTwo);
+        assertThat(rule(place, place, null, ONE_STORE).needsTwoWorkers(FileRole.ARCHIVE))
+                .isFalse();
+        assertThat(rule(place, place, null, ONE_STORE).needsTwoWorkers(0)).isEqualTo(needsTwo);
+    }
+
+    @Test
+    void soDoesOneWithAnUnknownPlaceASecondNameOrACatalog() {
+        Job job = job("amazon", "amazon", null, List.of());
+        var catalog = new TableSettings(
+                TableSettings.Format.ICEBERG, "https://catalog.example/v1/namespaces/a/tables/b", null);
+
+        assertThat(new StoreRule(job, _ -> List.of()).needsTwoWorkers(0)).isTrue();
+        assertThat(new StoreRule(job, _ -> List.of(Place.AMAZON, PLACES.get("minio"))).needsTwoWorkers(0))
+                .isTrue();
+        assertThat(rule("amazon", "amazon", null)
+                        .needsTwoWorkers(
+                                new StoreRule.Side("s3://other/", List.of(Place.AMAZON)),
+                                SideSettings.NONE.withTable(catalog)))
+                .isTrue();
+    }
+
+    @Test
+    void aJobsWordCoversAnotherJobsFolderOnlyInTheSameStore() {
+        var home = new StoreRule.Side("s3://other/", List.of(PLACES.get("minio")));
+
+        assertThat(rule("disk", "minio", null).needsTwoWorkers(home, SideSettings.NONE))
+                .isTrue();
+        assertThat(rule("disk", "nfs", null, ONE_STORE).needsTwoWorkers(home, SideSettings.NONE))
+                .isTrue();
+        assertThat(rule("disk", "minio", null, ONE_STORE).needsTwoWorkers(home, SideSettings.NONE))
+                .isFalse();
+        assertThat(rule("disk", "disk", null).needsTwoWorkers(home, SideSettings.NONE.withAssume(List.of(ONE_STORE))))
+                .isFalse();
     }
 
     private static StoreRule rule(String source, String archive, @Nullable Long rows, Assumption... assumed) {

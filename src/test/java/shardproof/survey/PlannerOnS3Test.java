@@ -100,6 +100,15 @@ class PlannerOnS3Test {
         job = JobFile.load(Files.writeString(folder.resolve("draft.yaml"), draft.replace("# assume", "assume")));
 
         assertThat(plan().problems()).isEmpty();
+        assertThat(plan().notes())
+                .filteredOn(note -> note.contains("assume"))
+                .singleElement()
+                .asString()
+                .contains("one worker would release no shard", "a second worker", "one-store");
+
+        job = JobFile.load(
+                Files.writeString(folder.resolve("draft.yaml"), draft.replace("# assume: [", "assume: [one-store, ")));
+
         assertThat(plan().notes()).noneMatch(note -> note.contains("assume"));
     }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Sets;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,8 +14,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
@@ -24,6 +27,7 @@ import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.ListingSnapshot;
 import shardproof.control.scans.ReleasedShard;
+import shardproof.control.tasks.SecondLook;
 import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
@@ -55,7 +59,7 @@ public final class ChangeDetector {
     private final Set<Integer> keep = new TreeSet<>();
     private final Set<String> callers = new TreeSet<>();
     private Scope wanted = new Scope(false, false);
-    private CompletableFuture<ListingSnapshot> next = new CompletableFuture<>();
+    private CompletableFuture<Recorded> next = new CompletableFuture<>();
     private @Nullable ListingPass pass;
     private long listings;
 
@@ -85,6 +89,22 @@ public final class ChangeDetector {
         }
     }
 
+    /** What a listing is to do, and for whom. {@code first} is the listing that it repeats for {@code looks}, if any. */
+    private record Order(
+            List<Integer> owners,
+            Scope scope,
+            String by,
+            @Nullable Recorded first,
+            Set<SecondLook> looks) {}
+
+    /** A listing that the ledger has recorded, and its repeats, which the gates that have shared it share too. */
+    private record Recorded(
+            ListingSnapshot listing,
+            Order order,
+            RangeDealer.Deal deal,
+            ListingPass.Coverage coverage,
+            Map<Set<SecondLook>, CompletableFuture<Recorded>> repeats) {}
+
     public ChangeDetector(Session session, WorkingSets.WorkingSet room) {
         this.room = room;
         this.session = session;
@@ -104,40 +124,57 @@ public final class ChangeDetector {
                 : Futures.done();
     }
 
-    /** The listing on which a check rests: the last of several, each of which can void, or the first that stops every shard. */
-    public CompletableFuture<ListingSnapshot> listForGate(Scope scope, String caller, boolean permitsDeletion) {
-        return permitsDeletion
-                ? listInTurn(() -> listAndRecord(List.of(), scope, caller), session.places.timesToAsk())
-                : listAndRecord(List.of(), scope, caller);
+    /**
+     * Lists for a step that permits a deletion, and has other workers repeat that if a store in the scope needs a
+     * {@link SecondLook}. Each listing can void, and it completes with the last.
+     *
+     * @param permits is shown each listing, and says whether anything could still rest on it
+     */
+    public CompletableFuture<ListingSnapshot> listForGate(
+            Scope scope, String caller, Predicate<ListingSnapshot> permits) {
+        return enqueue(List.of(), scope, caller, null).thenCompose(first -> {
+            Set<SecondLook> looks = permits.test(first.listing()) ? looksAt(scope) : Set.of();
+            return looks.isEmpty()
+                    ? CompletableFuture.completedFuture(first.listing())
+                    : first.repeats()
+                            .computeIfAbsent(looks, _ -> repeat(first, looks))
+                            .thenApply(second -> {
+                                var _ = permits.test(second.listing());
+                                return second.listing();
+                            });
+        });
     }
 
-    /** Lists so many times, and once more if one worker may then still be the only one that has seen a range. */
-    private CompletableFuture<ListingSnapshot> listInTurn(
-            Supplier<CompletableFuture<ListingSnapshot>> list, int times) {
-        long lone = dealer.loneListings();
-        return list.get().thenCompose(listing -> {
-            if (listing.state().standing().isEmpty()
-                    || listing.state().unread() != null
-                    || listing.refusals().containsKey(FileRole.ARCHIVE)) {
-                return CompletableFuture.completedFuture(listing);
-            }
-            if (times > 1) {
-                return listInTurn(list, times - 1);
-            }
-            return dealer.loneListings() > lone
-                    ? dealer.insistDuring(list, session.places.timesToAsk() > 1)
-                    : CompletableFuture.completedFuture(listing);
-        });
+    private Set<SecondLook> looksAt(Scope scope) {
+        Collection<Integer> shards = Objects.requireNonNullElse(scope.shards(), session.job.shards());
+        return Stream.concat(Stream.of(FileRole.ARCHIVE), shards.stream())
+                .filter(owner -> owner == FileRole.ARCHIVE
+                        || session.job.sources().get(owner).path() != null)
+                .map(owner -> SecondLook.at(session, owner))
+                .filter(SecondLook::isNeeded)
+                .collect(Collectors.toSet());
+    }
+
+    /** It serves nobody else, so no run fails for want of a second worker. */
+    private CompletableFuture<Recorded> repeat(Recorded first, Set<SecondLook> looks) {
+        Order order = new Order(
+                first.order().owners(), first.order().scope(), first.order().by(), first, looks);
+        CompletableFuture<Recorded> served = new CompletableFuture<>();
+        CompletableFuture<Void> ended = new CompletableFuture<>();
+        CompletableFuture<?> before = busy;
+        occupy(ended);
+        var _ = before.thenRun(() -> run(order, null, served, ended));
+        return served;
     }
 
     /** Completes once the ledger has recorded a fresh listing, in which the chunks of {@code owners} can be scanned. */
     public CompletableFuture<ListingSnapshot> listAndRecord(Collection<Integer> owners, Scope scope, String caller) {
-        return listAndRecord(owners, scope, caller, null);
+        return enqueue(owners, scope, caller, null).thenApply(Recorded::listing);
     }
 
     /** The same for all sources and the timer, which shares the listing of the archive unless another is under way. */
     public CompletableFuture<ListingSnapshot> listForTimer(@Nullable SharedListing shared, String caller) {
-        return listAndRecord(List.of(), Scope.ALL, caller, shared);
+        return enqueue(List.of(), Scope.ALL, caller, shared).thenApply(Recorded::listing);
     }
 
     public boolean isIdle() {
@@ -149,10 +186,10 @@ public final class ChangeDetector {
         return listings;
     }
 
-    private CompletableFuture<ListingSnapshot> listAndRecord(
+    private CompletableFuture<Recorded> enqueue(
             Collection<Integer> owners, Scope scope, String caller, @Nullable SharedListing shared) {
         boolean alone = callers.isEmpty();
-        CompletableFuture<ListingSnapshot> listing = next;
+        CompletableFuture<Recorded> listing = next;
         keep.addAll(owners);
         callers.add(caller);
         wanted = wanted.and(scope);
@@ -195,7 +232,6 @@ public final class ChangeDetector {
         return pass;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The outcome goes to those who wait.
     private void start(@Nullable SharedListing shared) {
         JobState state = session.state();
         for (int shard = 0; shard < session.job.shardCount(); shard++) {
@@ -206,20 +242,26 @@ public final class ChangeDetector {
         if (session.job.live()) {
             keep.add(FileRole.ARCHIVE);
         }
-        List<Integer> owners = List.copyOf(keep);
-        Scope scope = wanted;
-        CompletableFuture<ListingSnapshot> served = next;
-        String by = String.join(", ", callers);
+        Order order = new Order(List.copyOf(keep), wanted, String.join(", ", callers), null, Set.of());
+        CompletableFuture<Recorded> served = next;
         next = new CompletableFuture<>();
         wanted = new Scope(false, false);
         keep.clear();
         callers.clear();
         CompletableFuture<Void> ended = new CompletableFuture<>();
         occupy(ended);
-        room.during(() -> list(owners, scope, by, 1, shared)).whenComplete((listing, failure) -> {
+        run(order, shared, served, ended);
+    }
+
+    private void run(
+            Order order,
+            @Nullable SharedListing shared,
+            CompletableFuture<Recorded> served,
+            CompletableFuture<Void> ended) {
+        var _ = room.during(() -> list(order, 1, shared)).whenComplete((listing, failure) -> {
             listings++;
             if (failure == null && shared != null && shared.isWrittenBy(session)) {
-                shared.endWriting(listing);
+                shared.endWriting(listing.listing());
             }
             var _ = failure == null ? served.complete(listing) : served.completeExceptionally(failure);
             pass = null;
@@ -228,25 +270,31 @@ public final class ChangeDetector {
     }
 
     /** Lists and records. It starts again if a work object is lost, or a live archive's file vanishes unread. */
-    private CompletableFuture<ListingSnapshot> list(
-            List<Integer> owners, Scope scope, String by, int attempt, @Nullable SharedListing offered) {
+    private CompletableFuture<Recorded> list(Order order, int attempt, @Nullable SharedListing offered) {
+        List<Integer> owners = order.owners();
+        Scope scope = order.scope();
+        String by = order.by();
+        Recorded first = order.first();
         // Files that another job has written down may have vanished since, or be lost.
         TablePlan written = offered == null || attempt > 1 ? null : offered.filesFor(this);
         SharedListing shared = offered != null && (written != null || offered.isWrittenBy(session)) ? offered : null;
         if (shared != null && written == null) {
             shared.beginWriting();
         }
-        RangeDealer.Deal deal = dealer.new Deal();
+        RangeDealer.Deal deal = first == null ? dealer.deal() : first.deal().again(order.looks());
         ListingPass started = new ListingPass(
                 session,
                 task -> (shared == null
-                                ? deal.apply(task)
-                                : deal.apply(shared.mark(task)).thenApply(shared::add))
+                                ? deal.list(task)
+                                : deal.list(shared.mark(task)).thenApply(shared::add))
                         .thenCompose(found -> pin(task, found)),
                 owners,
                 scope,
                 ranges,
                 room);
+        if (first != null) {
+            started.repeat(first.coverage());
+        }
         pass = started;
         CompletableFuture<Void> listed = session.places
                 .admitWorkers(scope.sources())
@@ -256,31 +304,35 @@ public final class ChangeDetector {
                         ? started.runOn(written)
                         : session.job.archiveSettings().table() == null
                                 ? started.run()
-                                : started.runOnTable(dealer::plan))
+                                : started.runOnTable(deal::plan))
                 .whenComplete((_, _) -> room.endListing())
                 .thenRun(deal::remember);
-        return listed.thenCompose(done -> record(started, scope, by)).exceptionallyCompose(failure -> {
-            Result.Trouble trouble = TaskFailedException.of(failure);
-            if (started.isOutOfRoom()) {
-                return voidOutgrown(started, by).thenCompose(voided -> CompletableFuture.failedFuture(failure));
-            }
-            Optional<Refusal> finding = TablePlan.finding(trouble).filter(_ -> listed.isCompletedExceptionally());
-            if (finding.isPresent()) {
-                return voidAll(finding.get(), by).thenCompose(voided -> CompletableFuture.failedFuture(failure));
-            }
-            if (attempt < MAX_LISTINGS && trouble instanceof Result.Lost lost) {
-                return session.forgetObjects(Set.copyOf(lost.names()))
-                        .thenCompose(forgotten -> list(owners, scope, by, attempt + 1, offered));
-            }
-            if (attempt < MAX_LISTINGS && LiveArchive.fileVanished(trouble)) {
-                return list(owners, scope, by, attempt + 1, offered);
-            }
-            return CompletableFuture.failedFuture(
-                    trouble instanceof Result.Lost
-                            ? new TaskFailedException(Result.Refused.of(
-                                    new Refusal(Code.WORK_STORE, "the work store keeps losing objects")))
-                            : failure);
-        });
+        return listed.thenCompose(done -> record(started, scope, by))
+                .thenApply(listing -> new Recorded(listing, order, deal, started.coverage(), new HashMap<>()))
+                .exceptionallyCompose(failure -> {
+                    Result.Trouble trouble = TaskFailedException.of(failure);
+                    if (started.isOutOfRoom()) {
+                        return voidOutgrown(started, by).thenCompose(voided -> CompletableFuture.failedFuture(failure));
+                    }
+                    Optional<Refusal> finding =
+                            TablePlan.finding(trouble).filter(_ -> listed.isCompletedExceptionally());
+                    if (finding.isPresent()) {
+                        return voidAll(finding.get(), by)
+                                .thenCompose(voided -> CompletableFuture.failedFuture(failure));
+                    }
+                    if (attempt < MAX_LISTINGS && trouble instanceof Result.Lost lost) {
+                        return session.forgetObjects(Set.copyOf(lost.names()))
+                                .thenCompose(forgotten -> list(order, attempt + 1, offered));
+                    }
+                    if (attempt < MAX_LISTINGS && LiveArchive.fileVanished(trouble)) {
+                        return list(order, attempt + 1, offered);
+                    }
+                    return CompletableFuture.failedFuture(
+                            trouble instanceof Result.Lost
+                                    ? new TaskFailedException(Result.Refused.of(
+                                            new Refusal(Code.WORK_STORE, "the work store keeps losing objects")))
+                                    : failure);
+                });
     }
 
     /** No file is read before its place is pinned. */

@@ -48,7 +48,16 @@ public final class FirstRanges {
     record Part(PathRange range, List<ListingTask.Known> own) {}
 
     /** A folder's first ranges, and the known chunks that are no part's own. */
-    record Cut(String folder, List<Part> parts, List<ListingTask.Known> unplaced) {}
+    record Cut(String folder, List<Part> parts, List<ListingTask.Known> unplaced) {
+        /** The same chunks in other ranges. */
+        Cut into(List<PathRange> ranges) {
+            return new Cut(
+                    folder,
+                    ranges.stream().map(range -> new Part(range, List.of())).toList(),
+                    Stream.concat(parts.stream().flatMap(part -> part.own().stream()), unplaced.stream())
+                            .toList());
+        }
+    }
 
     /** How many ranges should be listed at a time. */
     static int atOnce(int slots) {

@@ -8,6 +8,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -61,6 +62,13 @@ public final class ListingPass implements Meter.Listing {
     private final Map<Integer, Integer> dataFiles = new TreeMap<>();
     private final ListingRefusals refusals = new ListingRefusals();
     private final List<String> strays = new ArrayList<>();
+
+    /** By folder, the ranges that its tasks have covered, in the store's order. */
+    private final Map<String, List<PathRange>> covered = new HashMap<>();
+
+    /** Those of the listing that this one repeats. */
+    private @Nullable Map<String, List<PathRange>> repeated;
+
     private Set<Chunk> knownChunks = Set.of();
     private @Nullable TablePlan table;
     private List<ListingResult.Listed> databases = List.of();
@@ -102,6 +110,19 @@ public final class ListingPass implements Meter.Listing {
         databases = slices;
     }
 
+    /** The ranges that a listing has covered, and whether they leave out any source. */
+    record Coverage(Map<String, List<PathRange>> ranges, boolean anyPassedOver) {}
+
+    Coverage coverage() {
+        return new Coverage(covered, anyPassedOver);
+    }
+
+    /** Takes the very ranges of an earlier listing of the same scope, before it runs. */
+    void repeat(Coverage first) {
+        repeated = first.ranges();
+        anyPassedOver = first.anyPassedOver();
+    }
+
     public CompletableFuture<Void> run() {
         // Files whose chunk is not yet known would be cut anew, and scanned again.
         return session.inherited().thenCompose(known -> listAll());
@@ -136,7 +157,7 @@ public final class ListingPass implements Meter.Listing {
         List<String> folders = scope.sources() ? layout.roots() : List.of(layout.archiveRoot());
         return session.offLoop(
                         ranges.cutter(folders, known, session.scans.scannedSoFar(), session.scheduler.slots())::get)
-                .thenCompose(cuts -> Futures.each(cuts, cut -> list(cut.folder(), cut.parts(), cut.unplaced())))
+                .thenCompose(cuts -> Futures.each(cuts, this::list))
                 .thenRun(() -> Stream.of(chunks.keySet(), digests.keySet())
                         .forEach(owners -> owners.removeIf(owner -> !isWhole(owner))))
                 // The archive is scanned last, so only its chunks can leave workers idle.
@@ -207,22 +228,33 @@ public final class ListingPass implements Meter.Listing {
         return new Strays(strays.stream().sorted().toList(), strayCount);
     }
 
-    /** Lists adjacent ranges, each with its own chunks and those of the {@code unplaced} that may start in it. */
-    private CompletableFuture<Void> list(String folder, List<Part> parts, List<ListingTask.Known> unplaced) {
+    private CompletableFuture<Void> list(FirstRanges.Cut fresh) {
+        FirstRanges.Cut cut = repeated == null ? fresh : fresh.into(requireNonNull(repeated.get(fresh.folder())));
+        return list(cut.folder(), cut.parts(), cut.unplaced()).thenAccept(done -> covered.put(cut.folder(), done));
+    }
+
+    /**
+     * Lists adjacent ranges, each with its own chunks and those of the {@code unplaced} that may start in it. It completes
+     * with the ranges that the tasks have covered.
+     */
+    private CompletableFuture<List<PathRange>> list(String folder, List<Part> parts, List<ListingTask.Known> unplaced) {
+        if (parts.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
         if (parts.size() > 1) {
             int middle = parts.size() / 2;
             return Futures.each(
                             List.of(parts.subList(0, middle), parts.subList(middle, parts.size())),
                             half -> list(folder, half, startingIn(whole(Lists.transform(half, Part::range)), unplaced)))
-                    .thenRun(() -> {});
+                    .thenApply(halves -> halves.stream().flatMap(List::stream).toList());
         }
         Part part = parts.getFirst();
-        PathRange paths = needed == null || folder.equals(layout.archiveRoot())
+        PathRange paths = needed == null || repeated != null || folder.equals(layout.archiveRoot())
                 ? part.range()
                 : needed.trim(folder, part.range());
         anyPassedOver |= !part.range().equals(paths);
         if (paths == null) {
-            return Futures.done();
+            return CompletableFuture.completedFuture(List.of());
         }
         List<ListingTask.Known> known = Stream.concat(part.own().stream(), unplaced.stream())
                 .sorted(FirstRanges.BY_END)
@@ -241,7 +273,7 @@ public final class ListingPass implements Meter.Listing {
                     busyRanges--;
                     add(listed);
                     if (listed.rest().isEmpty()) {
-                        return Futures.done();
+                        return CompletableFuture.completedFuture(List.of(paths));
                     }
                     PathRange rest = whole(listed.rest());
                     return room.roomToGrow()
@@ -252,7 +284,9 @@ public final class ListingPass implements Meter.Listing {
                                                     ? listed.rest()
                                                     : List.of(rest),
                                             range -> new Part(range, List.of())),
-                                    startingIn(rest, known)));
+                                    startingIn(rest, known)))
+                            .thenApply(later -> Stream.concat(Stream.of(covered(paths, listed)), later.stream())
+                                    .toList());
                 });
     }
 
@@ -295,7 +329,14 @@ public final class ListingPass implements Meter.Listing {
                 : null;
     }
 
-    private static PathRange whole(List<PathRange> ranges) {
+    /** The part of its range that a task has listed. */
+    static PathRange covered(PathRange range, ListingResult.Listed listed) {
+        return listed.rest().isEmpty()
+                ? range
+                : new PathRange(range.after(), listed.rest().getFirst().after());
+    }
+
+    static PathRange whole(List<PathRange> ranges) {
         return new PathRange(ranges.getFirst().after(), ranges.getLast().upTo());
     }
 

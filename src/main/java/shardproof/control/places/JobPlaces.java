@@ -34,9 +34,7 @@ import shardproof.rules.PlaceDispute;
 import shardproof.rules.PlaceRule;
 import shardproof.rules.PlaceRule.Folder;
 import shardproof.rules.ShardState;
-import shardproof.rules.StoreRule;
 import shardproof.store.Place;
-import shardproof.store.Stores;
 import shardproof.task.Assignment;
 import shardproof.task.ListingResult.Located;
 import shardproof.task.ListingTask;
@@ -48,7 +46,6 @@ import shardproof.task.Result;
  * endpoint leaves nothing to undo.
  */
 public final class JobPlaces {
-    private static final int TIMES_TO_ASK_OTHER_S3 = 3;
     private static final Refusal UNPINNED =
             new Refusal(Code.VERIFY_AGAIN, "the job's places are not pinned yet; run verify again");
 
@@ -104,16 +101,6 @@ public final class JobPlaces {
     /** The places of a shard's source or of the archive, once it has been listed. There are none if nobody has the folder. */
     public List<Place> of(int owner) {
         return rule.of(owner);
-    }
-
-    /** How often the gate asks each question. Where one name may lead to several stores, each time is another chance to meet the real one. */
-    public int timesToAsk() {
-        return rule.anyOtherS3() ? TIMES_TO_ASK_OTHER_S3 : 1;
-    }
-
-    /** The same for any job's folder, whose store has these names. */
-    public static int timesToAsk(String folder, List<Place> names) {
-        return Stores.isRemote(folder) && !new StoreRule.Side(folder, names).isKnown() ? TIMES_TO_ASK_OTHER_S3 : 1;
     }
 
     /** Gives the clients of these runs their say. It fails if one of them finds a pinned folder at another place. */

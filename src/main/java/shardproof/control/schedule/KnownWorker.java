@@ -31,8 +31,7 @@ final class KnownWorker {
     /** By job, the id of the places on which it has been admitted. */
     final Map<String, String> admitted = new HashMap<>();
 
-    /** The jobs for which it has given up on a store, until it is admitted anew or excluded. */
-    final Set<String> cutOff = new LinkedHashSet<>();
+    final long joinedAt;
 
     Request.Poll poll;
     CompletableFuture<Reply.Assigned> reply = new CompletableFuture<>();
@@ -50,6 +49,7 @@ final class KnownWorker {
     private long lagsUntil;
 
     KnownWorker(Request.Poll poll, long now) {
+        joinedAt = now;
         heardAt = now;
         this.poll = poll;
     }
@@ -108,6 +108,7 @@ final class KnownWorker {
         task.since = tick;
         task.reporter = null;
         task.holders.add(this);
+        task.choice.heldBy(this);
         leases.add(task);
         revoked.remove(task.id());
     }

@@ -29,6 +29,8 @@ final class OpenTask {
     final CompletableFuture<Result> future = new CompletableFuture<>();
     final Set<KnownWorker> holders = new LinkedHashSet<>();
 
+    long submittedAt;
+
     /** The tick at which it was last leased or stalled. */
     long since;
 

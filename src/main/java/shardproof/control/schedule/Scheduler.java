@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 import shardproof.api.Activity;
 import shardproof.api.Reply;
 import shardproof.api.Request;
+import shardproof.api.UnavailableException;
 import shardproof.api.WorkerActivity;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
@@ -43,8 +44,13 @@ public final class Scheduler {
     /** How long a task waits for a worker that it does not avoid, while nothing of its job moves. */
     private static final int CHOICE_TICKS = 10 * TICKS_PER_SECOND;
 
-    /** The same for a worker that it does not bar. */
-    private static final int BAR_TICKS = 20 * TICKS_PER_SECOND;
+    /** How long a second look waits for there to be a worker that may take it, such as one that restarts. */
+    private static final int SECOND_WORKER_TICKS = 10 * TICKS_PER_SECOND;
+
+    /** How long it may take while nothing of its job moves: this, and a multiple of the first look's time. */
+    private static final int SECOND_LOOK_TICKS = 20 * TICKS_PER_SECOND;
+
+    private static final int SECOND_LOOK_FACTOR = 4;
 
     private static final int LOSSES_TO_REFUSE = 5;
 
@@ -56,8 +62,8 @@ public final class Scheduler {
     private final Set<OpenTask> stalled = new LinkedHashSet<>();
     private final Set<OpenTask> choosy = new LinkedHashSet<>();
 
-    /** When each task that bars a worker was submitted. */
-    private final Map<OpenTask, Long> barring = new LinkedHashMap<>();
+    /** For each second look, when there last was a worker that might take it. */
+    private final Map<OpenTask, Long> secondLooks = new LinkedHashMap<>();
 
     /** When a task of each job has last ended, or a worker has last reported progress on one. */
     private final Map<String, Long> lastMoveByJob = new HashMap<>();
@@ -103,13 +109,14 @@ public final class Scheduler {
         if (task == null) {
             task = new OpenTask(assignment, submitted++, null, choice);
             task.since = ticks;
+            task.submittedAt = ticks;
             tasks.put(assignment.id(), task);
             dispatcher.open(task);
             if (!task.avoided.isEmpty()) {
                 choosy.add(task);
             }
-            if (!choice.barred().isEmpty()) {
-                barring.put(task, ticks);
+            if (choice.bar != null) {
+                secondLooks.put(task, ticks);
             }
             KnownWorker holder = unasked.remove(assignment.id());
             if (holder != null) {
@@ -125,13 +132,6 @@ public final class Scheduler {
     /** Whether any other worker than these may run the job's tasks. */
     public boolean hasWorkerBesides(String job, Set<String> ids) {
         return present().anyMatch(worker -> !ids.contains(worker.poll.worker()) && faults.mayRun(worker, job));
-    }
-
-    /** The same, but a worker counts too whose store does not answer, since that may be the real one. */
-    public boolean hasPeer(String job, String workerId) {
-        return present()
-                .anyMatch(worker -> !workerId.equals(worker.poll.worker())
-                        && (faults.mayRun(worker, job) || worker.cutOff.contains(job)));
     }
 
     /** Whether a worker has lately been slow to poll or to work. */
@@ -276,11 +276,13 @@ public final class Scheduler {
             }
             return true;
         }
+        if (!task.choice.finish(workerId, ticks - task.submittedAt)) {
+            return true;
+        }
         if (worker != null) {
             worker.finished++;
         }
         stalls.succeeded(task);
-        task.choice.finishedBy(workerId);
         // The fault was those workers' own.
         task.unserved.remove(workerId);
         task.unserved.forEach((id, cause) ->
@@ -324,8 +326,8 @@ public final class Scheduler {
             }
         }
         choosy.removeIf(this::endChoice);
-        barring.entrySet().removeIf(each -> endBar(each.getKey(), each.getValue()));
         if (ticks % TICKS_PER_SECOND == 0) {
+            List.copyOf(secondLooks.keySet()).forEach(this::giveUpIfUnseen);
             present().forEach(this::noteHungMounts);
             stalls.overdue(ticks).forEach(this::giveUpIfHopeless);
         }
@@ -410,18 +412,32 @@ public final class Scheduler {
                 || (idleTicks(task) <= CHOICE_TICKS && hasWorkerBesides(task.job(), task.avoided))) {
             return false;
         }
-        task.avoided = Set.of();
+        task.avoided = task.choice.bar == null ? Set.of() : task.choice.avoided;
         dispatcher.dispatchSoon();
         return true;
     }
 
-    private boolean endBar(OpenTask task, long submittedAt) {
-        if (ticks - Math.max(submittedAt, lastMoveByJob.getOrDefault(task.job(), 0L)) <= BAR_TICKS) {
-            return false;
+    /** Who seems to be alive decides only how soon a second look fails, and never whether one is needed. */
+    private void giveUpIfUnseen(OpenTask task) {
+        Long hadWorkerAt = secondLooks.computeIfPresent(
+                task, (_, last) -> present().anyMatch(worker -> faults.mayRun(worker, task)) ? ticks : last);
+        if (hadWorkerAt == null) {
+            return;
         }
-        task.choice.lapse();
-        dispatcher.dispatchSoon();
-        return true;
+        long idle = ticks - Math.max(task.submittedAt, lastMoveByJob.getOrDefault(task.job(), 0L));
+        long first = Objects.requireNonNull(task.choice.bar).first().ticksTaken;
+        if (ticks - hadWorkerAt > SECOND_WORKER_TICKS || idle > SECOND_LOOK_TICKS + SECOND_LOOK_FACTOR * first) {
+            failUnseen(task, "");
+        }
+    }
+
+    /** A failure is no move of the job, or each of its other second looks would wait anew. */
+    private void failUnseen(OpenTask task, String cause) {
+        long lastMove = lastMoveByJob.getOrDefault(task.job(), 0L);
+        remove(task);
+        lastMoveByJob.put(task.job(), lastMove);
+        task.future.completeExceptionally(
+                new UnavailableException(Objects.requireNonNull(task.choice.bar).refusal() + cause));
     }
 
     /** A request to S3 ends by itself, but a call to a file system may hang for ever. */
@@ -474,6 +490,12 @@ public final class Scheduler {
                         task,
                         worker,
                         new Result.Stalled(refused.refusals().getFirst().reason()));
+            case Result.Refused refused
+            when task.choice.bar != null && refused.refusals().getFirst().code() == Code.STORE_UNAVAILABLE ->
+                failUnseen(
+                        task,
+                        ". The worker " + worker.poll.name() + " was told: "
+                                + refused.refusals().getFirst().reason());
             case Result.Refused _, Result.Lost _ -> fail(task, trouble);
         }
     }
@@ -486,7 +508,7 @@ public final class Scheduler {
             return false;
         }
         Set<String> unserved = task.unserved.keySet();
-        if (!hasWorkerBesides(task.job(), unserved)) {
+        if (present().noneMatch(other -> !unserved.contains(other.poll.worker()) && faults.mayRun(other, task))) {
             return false;
         }
         avoid(task, unserved);
@@ -514,9 +536,6 @@ public final class Scheduler {
         }
         if (workerFault != null) {
             faults.setAside(worker, task.job(), stall.cause(), ticks);
-            if (workerFault == Code.STORE_UNAVAILABLE) {
-                worker.cutOff.add(task.job());
-            }
             // A full disk is waited out, like a full work store.
             if (workerFault != Code.WORK_STORE && faults.affectsAll(task.job()) && knowsAllWorkers()) {
                 fail(task, Result.Refused.of(new Refusal(workerFault, stall.cause())));
@@ -577,7 +596,7 @@ public final class Scheduler {
         dispatcher.close(task);
         stalled.remove(task);
         choosy.remove(task);
-        barring.remove(task);
+        secondLooks.remove(task);
         if (task.addressee == null) {
             lastMoveByJob.put(task.job(), ticks);
         }

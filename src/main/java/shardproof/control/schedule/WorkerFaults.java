@@ -4,7 +4,6 @@ import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,14 +64,10 @@ final class WorkerFaults {
         if (worker.admitted.put(job, places) == null && fault != null && fault.ofPlace()) {
             byJobAndWorker.remove(job, worker);
         }
-        if (fault == null) {
-            worker.cutOff.remove(job);
-        }
     }
 
     void exclude(KnownWorker worker, String job, String cause, long now) {
         worker.admitted.remove(job);
-        worker.cutOff.remove(job);
         setAside(worker, job, new Fault(cause, now + SET_ASIDE_TICKS, true));
     }
 
@@ -95,11 +90,7 @@ final class WorkerFaults {
     }
 
     boolean mayRun(KnownWorker worker, OpenTask task) {
-        Set<String> barred = task.choice.barred();
-        return mayRun(worker, task.job())
-                && !(barred.contains(worker.poll.worker())
-                        && workers.get()
-                                .anyMatch(other -> !barred.contains(other.poll.worker()) && mayRun(other, task.job())));
+        return mayRun(worker, task.job()) && task.choice.permits(worker);
     }
 
     boolean mayRun(KnownWorker worker, String job) {

@@ -21,9 +21,11 @@ import shardproof.common.Refusal;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.schedule.WorkerChoice;
+import shardproof.control.tasks.SecondLook;
 import shardproof.control.tasks.Session;
 import shardproof.manifest.FileEntry;
 import shardproof.rules.ReleaseRule;
+import shardproof.store.Stores;
 import shardproof.task.ProbeResult;
 import shardproof.task.ProbeTask;
 import shardproof.task.Result;
@@ -39,14 +41,24 @@ public record ExpiryDates(
         Map<Integer, ReleaseRule.Expiring> first,
         List<Result.Trouble> untold,
         @Nullable String absent) {
+    private static final int MOST_ASKERS = 3;
+
     /**
-     * Runs every part of a question, each on up to {@code times} workers: a replica behind the same name can have every file,
-     * and none of the rules. The earliest date counts.
+     * Runs every part of a question. A replica behind the same name can have every file and none of the rules, so several
+     * workers ask a store that may have one, and the earliest date counts. A folder has no rules to ask about.
+     *
+     * @param permitsDeletion whether it fails as unavailable unless two have asked such a store
      */
-    public static CompletableFuture<ExpiryDates> ask(Session session, ProbeTask.Expiry question, int times) {
+    public static CompletableFuture<ExpiryDates> ask(
+            SecondLook look, ProbeTask.Expiry question, boolean permitsDeletion) {
         return Futures.each(
                         ContiguousSet.closedOpen(0, question.parts()),
-                        part -> askInTurn(session, question.withPart(part), Set.of(), times))
+                        part -> askInTurn(
+                                look,
+                                question.withPart(part),
+                                WorkerChoice.avoiding(Set.of()),
+                                Set.of(),
+                                permitsDeletion))
                 .thenApply(ExpiryDates::all);
     }
 
@@ -61,18 +73,21 @@ public record ExpiryDates(
     }
 
     private static CompletableFuture<ExpiryDates> askInTurn(
-            Session session, ProbeTask.Expiry task, Set<String> asked, int times) {
-        WorkerChoice choice = WorkerChoice.avoiding(asked);
+            SecondLook look, ProbeTask.Expiry task, WorkerChoice choice, Set<String> asked, boolean needsAnother) {
+        Session session = look.session();
         return session.tasks
                 .run(task, choice)
                 .thenCompose(found -> {
                     ExpiryDates own = of(found, task.shards());
                     Set<String> all = new HashSet<>(asked);
-                    return all.add(choice.finisher())
-                                    && all.size() < times
-                                    && session.scheduler.hasWorkerBesides(session.job.name(), all)
-                            ? askInTurn(session, task, all, times).thenApply(next -> all(List.of(own, next)))
-                            : completedFuture(own);
+                    boolean mayAskMore = all.add(choice.finisher().id())
+                            && all.size() < MOST_ASKERS
+                            && session.scheduler.hasWorkerBesides(session.job.name(), all);
+                    if (!look.isNeeded() || !Stores.isRemote(look.folder()) || !(needsAnother || mayAskMore)) {
+                        return completedFuture(own);
+                    }
+                    WorkerChoice other = needsAnother ? look.after(choice.finisher()) : WorkerChoice.avoiding(all);
+                    return askInTurn(look, task, other, all, false).thenApply(next -> all(List.of(own, next)));
                 })
                 .exceptionally(failure -> new ExpiryDates(Map.of(), List.of(TaskFailedException.of(failure)), null));
     }

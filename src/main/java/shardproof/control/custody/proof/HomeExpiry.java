@@ -12,7 +12,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import shardproof.control.places.JobPlaces;
 import shardproof.control.runtime.Futures;
 import shardproof.control.tasks.ManifestInspector;
 import shardproof.control.tasks.Session;
@@ -94,10 +93,10 @@ record HomeExpiry(Session session, Home home) {
                 Lists.transform(group, held -> held.proof().by()));
         var archive = new ProbeTask.AnyArchive(files.layout(), files.places());
         return node.thenCompose(name -> ExpiryDates.ask(
-                session,
+                files.look(),
                 new ProbeTask.Expiry(
                         name, shards, 0, ManifestInspector.parts(Math.ceilDiv(pages, PAGES_PER_PART)), false, archive),
-                JobPlaces.timesToAsk(home.folder(), files.places())));
+                true));
     }
 
     private static Optional<String> doubt(ExpiryDates dates, int shard, Lifetime owed) {

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
 import shardproof.control.runtime.Futures;
+import shardproof.control.tasks.SecondLook;
 import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
@@ -31,6 +32,7 @@ import shardproof.rules.Decision;
 import shardproof.rules.PlaceRule;
 import shardproof.rules.Placing;
 import shardproof.rules.ShardState;
+import shardproof.rules.StoreRule;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Home;
@@ -38,6 +40,7 @@ import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.Provable;
+import shardproof.store.Place;
 import shardproof.task.ManifestTask;
 import shardproof.task.ProofTask;
 
@@ -184,7 +187,10 @@ public final class HomeProofs {
                             && here.folders().isEmpty()
                             && here.pages().isEmpty();
                     Map<String, String> pin = home.place() == null ? Map.of() : Map.of(home.folder(), home.place());
-                    var files = new ListedFiles(session, layout, new PlaceRule(layout, pin).of(FileRole.ARCHIVE), here);
+                    List<Place> places = new PlaceRule(layout, pin).of(FileRole.ARCHIVE);
+                    var look =
+                            SecondLook.at(session, new StoreRule.Side(home.folder(), places), layout.archiveSettings());
+                    var files = new ListedFiles(session, layout, places, here, look);
                     var prover = new Prover(records, OpenErasures.of(custodyOf(group.getFirst()))).allowingUnbegun();
                     return prover.byUnchangedFiles(files, record -> byVersions && !doubted.contains(record.id()))
                             .thenCompose(done ->

@@ -13,8 +13,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.runtime.TaskFailures;
+import shardproof.control.tasks.SecondLook;
 import shardproof.control.tasks.Session;
 import shardproof.job.Job;
 import shardproof.job.Locations;
@@ -24,14 +28,16 @@ import shardproof.store.Place;
 import shardproof.task.CustodyTask;
 import shardproof.task.ProofSums;
 import shardproof.task.ProofTask;
+import shardproof.task.Result;
 
 /**
  * The files that a fresh listing shows in any job's archive. What cannot be listed or read proves nothing.
  *
  * @param layout says where the archive lies, and how its files are read
  * @param places the names of its store; empty if it was never pinned
+ * @param look says whether a second worker must find the same
  */
-record ListedFiles(Session session, Job layout, List<Place> places, ProofTask.Without without)
+record ListedFiles(Session session, Job layout, List<Place> places, ProofTask.Without without, SecondLook look)
         implements SearchedFiles {
     /** Each part lists the whole archive, so only one with many rows is read in several. */
     private static final long PART_ROWS = 20_000_000;
@@ -53,7 +59,7 @@ record ListedFiles(Session session, Job layout, List<Place> places, ProofTask.Wi
         }
         var task = new CustodyTask.Remains(shardsByNode, folder(), layout.profiles(), layout, places);
         return TaskFailures.ignore(
-                session.run(task)
+                look.run(task, first -> first.all(), (_, second) -> second)
                         .thenApply(found -> found.all()
                                 ? known.stream().map(Provable::id).collect(Collectors.toSet())
                                 : Set.<String>of()),
@@ -108,9 +114,21 @@ record ListedFiles(Session session, Job layout, List<Place> places, ProofTask.Wi
         List<Integer> shards = SearchedFiles.shardsOf(records);
         return Futures.each(
                         ContiguousSet.closedOpen(0, parts),
-                        part -> session.run(new ProofTask.SumListed(
-                                layout, places, pick, shards, without, lastProof, lastRead, part, parts)))
+                        part -> look.run(
+                                new ProofTask.SumListed(
+                                        layout, places, pick, shards, without, lastProof, lastRead, part, parts),
+                                _ -> true,
+                                ListedFiles::agreed))
                 .thenApply(ProofSums::of);
+    }
+
+    /** Sums on which two workers differ prove nothing. */
+    private static ProofSums agreed(ProofSums first, ProofSums second) {
+        if (!first.rows().equals(second.rows()) || !first.misplaced().equals(second.misplaced())) {
+            throw new TaskFailedException(
+                    Result.Refused.of(new Refusal(Code.TRY_AGAIN, "two workers find different rows")));
+        }
+        return second;
     }
 
     private String folder() {

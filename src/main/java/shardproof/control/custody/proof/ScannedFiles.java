@@ -16,6 +16,7 @@ import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.ScanStage;
+import shardproof.control.tasks.SecondLook;
 import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
@@ -88,7 +89,8 @@ record ScannedFiles(ScanStage sides, Map<Integer, ScanStage.Scans> byOwner) impl
                             sides.session(),
                             job,
                             sides.session().places.of(FileRole.ARCHIVE),
-                            ProofTask.Without.NOTHING)
+                            ProofTask.Without.NOTHING,
+                            SecondLook.at(sides.session(), FileRole.ARCHIVE).waived())
                     .sum(pick, records);
         }
         Job table = pick.reading().table();

@@ -11,7 +11,9 @@ import shardproof.control.custody.proof.ExpiryDates;
 import shardproof.control.listing.Findings;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.tasks.ManifestInspector;
+import shardproof.control.tasks.SecondLook;
 import shardproof.control.tasks.Session;
+import shardproof.job.FileRole;
 import shardproof.ledger.VerdictCommand;
 import shardproof.rules.Decision;
 import shardproof.rules.ReleaseRule;
@@ -31,8 +33,13 @@ public record ArchiveExpiry(Session session, String caller) {
      */
     public CompletableFuture<Map<Integer, ReleaseRule.Expiring>> ask(
             Decision.Basis basis, List<Integer> shards, boolean needsEvidence) {
-        int times = needsEvidence ? session.places.timesToAsk() : 1;
-        return ask(basis.archiveNode(), basis.archivePages(), shards, needsEvidence, times)
+        SecondLook look = SecondLook.at(session, FileRole.ARCHIVE);
+        return ask(
+                        basis.archiveNode(),
+                        basis.archivePages(),
+                        shards,
+                        needsEvidence,
+                        needsEvidence ? look : look.waived())
                 .thenApply(dates -> {
                     for (Result.Trouble trouble : dates.untold()) {
                         if (needsEvidence || !showsNoLifetimes(trouble)) {
@@ -45,7 +52,7 @@ public record ArchiveExpiry(Session session, String caller) {
 
     /** All that the store tells of any node's files. No deletion follows, so the folders around the two sides may be closed. */
     public CompletableFuture<ExpiryDates> askAlone(String node, int pages, List<Integer> shards) {
-        return ask(node, pages, shards, false, session.places.timesToAsk());
+        return ask(node, pages, shards, false, SecondLook.at(session, FileRole.ARCHIVE));
     }
 
     private static boolean showsNoLifetimes(Result.Trouble trouble) {
@@ -54,9 +61,9 @@ public record ArchiveExpiry(Session session, String caller) {
     }
 
     private CompletableFuture<ExpiryDates> ask(
-            String node, int pages, List<Integer> shards, boolean looksAround, int times) {
-        var question = new ProbeTask.Expiry(node, shards, 0, ManifestInspector.parts(pages), looksAround, null);
-        return ExpiryDates.ask(session, question, times).thenCompose(dates -> requirePresent(dates, shards));
+            String node, int pages, List<Integer> shards, boolean permitsDeletion, SecondLook look) {
+        var question = new ProbeTask.Expiry(node, shards, 0, ManifestInspector.parts(pages), permitsDeletion, null);
+        return ExpiryDates.ask(look, question, permitsDeletion).thenCompose(dates -> requirePresent(dates, shards));
     }
 
     /** No listing will ever void the verdict for a file that is listed but gone. Its scan goes first, or the next run would pass on it again. */

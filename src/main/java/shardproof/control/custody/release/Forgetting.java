@@ -25,10 +25,12 @@ import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.ListingSnapshot;
+import shardproof.control.tasks.SecondLook;
 import shardproof.control.tasks.Session;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.ledger.Command;
+import shardproof.rules.StoreRule;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.ActRule;
 import shardproof.rules.custody.Obligation;
@@ -108,8 +110,14 @@ public final class Forgetting {
             Stream.ofNullable(exportOf(owed).settings().profile())
                     .forEach(profile -> profiles.put(folder.path(), profile));
         }
-        CompletableFuture<Void> found = session.run(
-                        new CustodyTask.Remains(shardsByManifest, folder.path(), profiles, null, folder.places()))
+        var look = SecondLook.at(
+                session,
+                new StoreRule.Side(folder.path(), folder.places()),
+                exportOf(certificates.getFirst()).settings());
+        CompletableFuture<Void> found = look.run(
+                        new CustodyTask.Remains(shardsByManifest, folder.path(), profiles, null, folder.places()),
+                        first -> first.all(),
+                        (_, second) -> second)
                 .thenAccept(remains -> doubt(
                         remains.all() ? List.of() : certificates,
                         "not all of the job's certified source files are still there"));
@@ -133,9 +141,12 @@ public final class Forgetting {
         return orDoubt(
                 present,
                 detector.survey(tables -> tables.afresh(shards))
-                        .thenCompose(surveyed -> detector.listAndRecord(
-                                List.of(), new ChangeDetector.Scope(true, false, Set.copyOf(shards)), caller.name()))
-                        .thenAccept(listing -> present.forEach(owed -> compare(owed, listing))));
+                        .thenCompose(surveyed -> detector.listForGate(
+                                new ChangeDetector.Scope(true, false, Set.copyOf(shards)), caller.name(), listing -> {
+                                    present.forEach(owed -> compare(owed, listing));
+                                    return doubts.isEmpty();
+                                }))
+                        .thenRun(() -> {}));
     }
 
     private void compare(Obligation owed, ListingSnapshot listing) {

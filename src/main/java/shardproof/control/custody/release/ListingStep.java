@@ -25,13 +25,17 @@ record ListingStep(Candidates candidates, ChangeDetector detector) {
                         .map(Request.Claim::shard)
                         .filter(candidates::isShard)
                         .collect(Collectors.toSet()));
-        return detector.listForGate(scope, candidates.caller, !candidates.request.certificateOnly())
-                .thenApply(listing -> {
-                    candidates.shards().forEach(shard -> candidates.object(shard, change(shard, listing)));
-                    candidates.shards().forEach(shard -> candidates.object(shard, tableOver(shard, listing)));
-                    candidates.objectToAll(listing.refusals().get(FileRole.ARCHIVE));
-                    return listing;
-                });
+        return detector.listForGate(scope, candidates.caller, this::inspect);
+    }
+
+    /** Returns whether a deletion could still follow. */
+    private boolean inspect(ListingSnapshot listing) {
+        candidates.shards().forEach(shard -> candidates.object(shard, change(shard, listing)));
+        candidates.shards().forEach(shard -> candidates.object(shard, tableOver(shard, listing)));
+        candidates.objectToAll(listing.refusals().get(FileRole.ARCHIVE));
+        return !candidates.request.certificateOnly()
+                && candidates.shards().stream()
+                        .anyMatch(shard -> candidates.objections(shard).isEmpty());
     }
 
     /** A release stands whatever the listing objects to, but its files must not go once a table has taken them over. */

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import shardproof.api.UnavailableException;
 import shardproof.control.custody.proof.HomeProofs;
 import shardproof.control.custody.proof.UndoubtedHeirs;
 import shardproof.control.runtime.Futures;
@@ -84,10 +85,14 @@ public final class Owing {
                 .toList();
     }
 
-    /** The ids of those obligations that are proved at their homes now, and will last there, without covered files or any in these folders. */
+    /** The ids of those obligations that are proved at their homes now, and will last there, without covered files or any in these folders. None is if a home lacks a second worker's look. */
     public CompletableFuture<Set<String>> provedApart(
             Session session, Collection<Obligation> owed, List<String> folders) {
-        return provedApart(session, owed, folders, List.of()).thenApply(HomeProofs.AtHomes::lasting);
+        return provedApart(session, owed, folders, List.of())
+                .thenApply(HomeProofs.AtHomes::lasting)
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof UnavailableException
+                        ? completedFuture(Set.of())
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** The same, where a file that is read does not count either if it has the bytes of one that {@code twins} list. */
