@@ -16,7 +16,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Request;
 import shardproof.common.Code;
-import shardproof.common.KnownBug;
 import shardproof.evidence.EvidenceFolder;
 import shardproof.manifest.Page;
 import shardproof.reconcile.Verdict;
@@ -88,8 +87,6 @@ class RenamedSourceTest extends OnRestores {
     }
 
     @Test
-    @KnownBug(
-            "after a wipe, a source that is renamed to the verified folder of a moved archive passes, unless it is whole")
     void aSourceInThePlaceOfAMovedArchiveIsRefused() throws Exception {
         writeCopy("copy");
         site.write("job.yaml", withArchive("copy"));
@@ -103,6 +100,22 @@ class RenamedSourceTest extends OnRestores {
         }
 
         assertThat(findings()).startsWith("0 released-file-in-archive");
+    }
+
+    @Test
+    void aMovedArchiveThatIsRewrittenInPartStillPasses() throws Exception {
+        writeCopy("copy");
+        site.write("job.yaml", withArchive("copy"));
+        site.verifyAndRelease();
+        site.move("copy", "moved");
+        site.verifyAs(withArchive("moved"));
+        site.close();
+        site.delete("state/work");
+        for (int shard = 0; shard < Site.SHARDS; shard++) {
+            site.write(Site.source(shard).replace("source/", "moved/"), Row.all(shard));
+        }
+
+        assertThat(findings()).containsExactly("0 VERIFIED", "1 VERIFIED", "2 VERIFIED");
     }
 
     @ParameterizedTest

@@ -53,6 +53,7 @@ final class CustodyStep {
     private final Session session;
     private final Request.Check request;
     private final TableNames tables;
+    private final SourceFolderIds folders;
     private final HomeMoves moves;
     private final LastCopyStep lastCopies;
     private final LossStep losses;
@@ -77,6 +78,7 @@ final class CustodyStep {
 
         ticket = session.precedence.ticket();
         tables = new TableNames(session);
+        folders = new SourceFolderIds(candidates);
         moves = new HomeMoves(candidates);
         lastCopies = new LastCopyStep(candidates, moves);
         losses = new LossStep(candidates, databases);
@@ -123,6 +125,7 @@ final class CustodyStep {
                 due.archive() ? archiveTests.get() : Futures.done(),
                 candidates.objectIfFailed(
                         candidates.shards(), new ReplicaStep(candidates).inspect(covering, open.values())),
+                folders.find(),
                 nameTables()
                         .thenCompose(named -> candidates.objectIfFailed(
                                 candidates.shards(),
@@ -246,7 +249,7 @@ final class CustodyStep {
         int shard = claim.shard();
         ShardState state = now.shard(shard);
         Obligation owed =
-                now.obligation(session.environment.randomId(), kind(), shard, requireNonNull(tablesByShard.get(shard)));
+                now.obligation(session.environment.randomId(), kind(), shard, requireNonNull(tablesByShard.get(shard))).withSourceFolderId(folders.of(shard));
         if (!request.release()) {
             return new CustodyCommand.Grant(owed, state.generation(), null, null);
         }
