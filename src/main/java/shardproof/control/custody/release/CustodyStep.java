@@ -248,8 +248,9 @@ final class CustodyStep {
     private CustodyCommand.Grant grant(Request.Claim claim, JobState now, Command.Stamp stamp) {
         int shard = claim.shard();
         ShardState state = now.shard(shard);
-        Obligation owed =
-                now.obligation(session.environment.randomId(), kind(), shard, requireNonNull(tablesByShard.get(shard))).withSourceFolderId(folders.of(shard));
+        Obligation owed = now.obligation(
+                        session.environment.randomId(), kind(), shard, requireNonNull(tablesByShard.get(shard)))
+                .withSourceFolderId(folders.of(shard));
         if (!request.release()) {
             return new CustodyCommand.Grant(owed, state.generation(), null, null);
         }

@@ -1,0 +1,59 @@
+# The guarded deletion takes only the very files that were released
+
+Session 1
+
+## The problem
+
+`scripts/delete-released` compared a file's path and SHA-256. An archive that is a plain copy has the same bytes, so anything that
+made the source's path lead there had the script delete the only copy. A tester (a model) showed it with a link that was left for
+old readers, and a second run of the script: all three archive files went, and the script exited with 0.
+
+The same script did not scale on S3. Each batch of 1,000 keys listed the whole prefix that its first and last key share, which
+for a batch that spans two shards is every shard's export. Its batches also ran one after another.
+
+## What tells the source from the archive
+
+I went through the ways in which the source's path can lead to the archive, and held each option against them.
+
+| Fact that the script checks | What it lets through |
+|---|---|
+| No link in the path | A bind mount, and an archive that is renamed to the source's name. It also refuses a source that always lay behind a link. |
+| The inode and birth time of the source's folder, which was the first plan | A link to a single file or an inner folder. Also a source that is moved into the archive as a repair, with a link left behind, since that is still the same folder. |
+| The file's inode and change time, which the manifest already has | An archive made of hard links, and that repair, since moving a folder changes none of its files. |
+| The file does not lie in the job's archive | An archive that has been renamed |
+| The file's inode and change time, and its own folder's device, inode and path within the file system | None of these |
+
+I chose the last. The path within the file system is the mount's root and the rest of the real path, so no link or mount changes it,
+and every move does. The device tells a mounted clone of a volume from its original. The change time is needed beside the inode,
+because a deleted file's number is given out again, and because a hard link can be put back.
+
+The script enters each folder, checks it, and names its files relative to it. A link that appears during the deletion therefore leads
+nowhere. After hashing a file it asks the kernel once more where the folder is, which shows a move.
+
+**The folder's fact comes from the client,** because a worker's device numbers mean nothing on the machine that deletes, and because a
+fact for each folder would grow with the input and pass through the leader. So a list of local files now holds only on the machine that
+ran `release`. A list without the facts, such as one of 0.8.0, deletes nothing. A release can be repeated, so this costs one command.
+
+**A trap:** deleting one name of a file changes the time of its other names. Names of one file therefore go into one batch, and the script
+takes the new time from the descriptor that it still holds.
+
+## Listing and deleting on S3
+
+| Option | Why not |
+|---|---|
+| No listing on Amazon, which honours the ETag as a condition | It leaves other stores as slow as before, and needs a second path that no test here can run. |
+| One listing for each folder | A start of the AWS CLI costs most of a second, and a source can have one file in each folder. |
+| List from the first key until the last has passed | SeaweedFS does not list in the order of bytes, so sound files would be taken for absent. |
+
+Each line of the list now names its shard. The script asks for one page at a time. It starts just before the first key that it has not seen,
+under the prefix of that shard's keys in the batch, and asks by name for a key that such a page lacks. So the order of a store can cost
+requests, but changes no result. To delete two files beside 10,000 of other shards, it now lists two pages.
+
+Sixteen lanes take the batches in turn. Before each request, and each local deletion, a lane checks that no other has stopped and that
+the script has not been killed. I have not timed a large deletion.
+
+## What is left
+
+A write between the last look and the deletion is still lost on a disk or on MinIO. The script holds the list of local files in memory.
+
+The tests are `SwappedSourceTest` and `GuardedDeletionTest`.
