@@ -8,6 +8,6 @@
 
 **Fix.** Only a record that came with or after the last release lends its source. Otherwise the verdict stays about the last release's, which the gate refuses.
 
-**Cost.** None. A tester showed that such a verdict of an unreleased build still passes after the upgrade, until its shard changes. 0.7.0 wrote none.
+**Cost.** None. A tester showed that such a verdict of an unreleased build still passes after the upgrade, until its shard changes. 0.7.0 wrote none. [The next upgrade voids it](../recorded-facts.md#a-lost-top-ups-verdict).
 
 **Test.** `AcceptedLossTest.theSourceOfATopUpThatIsLostWholeIsKeptToo`.
