@@ -59,6 +59,14 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
                 return finish(caller, repeated.get());
             }
         }
+        if (request instanceof Request.Retire retire
+                && retire.keptUntil() == null
+                && request.shards().isEmpty()
+                && !request.ids().isEmpty()
+                && request.ids().stream()
+                        .allMatch(each -> keepersOf(each).findAny().isPresent())) {
+            return retireLists(caller, request, name);
+        }
         if (request.ids().stream()
                 .flatMap(each -> Stream.ofNullable(ledger.findAct(each)))
                 .anyMatch(act -> act.type() == Act.Type.ERASE)) {
@@ -90,6 +98,24 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
         return erasing.erase(caller, request, idOf(name));
     }
 
+    /** Closes erasures without a look at the archive, and gives their lists up. Their rows are owed no more, and not known if they come back. */
+    private CompletableFuture<Reply.Acted> retireLists(Caller caller, Request.Ending request, @Nullable String name) {
+        List<String> ids = request.ids().stream().distinct().toList();
+        Command.Stamp stamp = environment.stamp(caller.name());
+        String job = keepersOf(ids.getFirst())
+                .filter(each -> each.equals(request.name()))
+                .findFirst()
+                .orElse(keepersOf(ids.getFirst()).findFirst().orElseThrow());
+        var decree = new ActRule.Decree(idOf(name), Act.Type.RETIRE, job, stamp.by(), stamp.at(), request.reason());
+        return commit(caller, request, name, ActRule.act(decree, ids, List.of(), 0, List.of()));
+    }
+
+    private Stream<String> keepersOf(String erasure) {
+        return ledger.states().stream()
+                .filter(job -> !job.temporary() && job.custody().keepsErasure(erasure))
+                .map(job -> job.job().name());
+    }
+
     private CompletableFuture<Reply.Acted> withdrawErasures(
             Caller caller, Request.Ending request, @Nullable String name) {
         List<String> ids = request.ids().stream().distinct().toList();
@@ -110,7 +136,7 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
                 || !acts.getFirst().job().equals(job)
                 || acts.stream().anyMatch(act -> !act.job().equals(job) && !twins.contains(act.id()))) {
             throw new BadInputException(
-                    "only withdraw takes an erasure's id, and only with other erasures of the job that announced it");
+                    "give an erasure's id only with those of other erasures of its job, and to retire only while it has a list");
         }
         Refusal refusal = rule.refusal(ids);
         if (refusal != null) {

@@ -2,6 +2,7 @@ package shardproof.evidence;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import shardproof.certificate.ActVolume;
 import shardproof.control.custody.export.JobExport;
 import shardproof.control.service.EvidenceNames;
@@ -19,10 +21,15 @@ import shardproof.manifest.Node;
 import shardproof.manifest.Page;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.VanishedSourceRule;
+import shardproof.task.ListIndex;
 
 /** The evidence that a job's custody names. An audit of the bundle needs it, and so do the gates of a restored ledger. */
 final class CustodyEvidence {
+    /** Lists grow with the erased rows. */
+    private static final long MAX_LIST_BYTES = 1L << 30;
+
     private final JobExport export;
     private final Custody custody;
     private final Map<String, Boolean> wholeNodes = new HashMap<>();
@@ -50,6 +57,7 @@ final class CustodyEvidence {
                 .filter(name -> !name.equals(export.job().mapSha256()))
                 .toList());
         target.copyEach(custody.tallies().stream().map(Custody.Counted::tally).toList());
+        copyLists(target);
         for (VanishedSourceRule.Watched source : custody.watched()) {
             if (source.manifest() != null) {
                 copyWithPages(source.manifest(), target);
@@ -80,6 +88,10 @@ final class CustodyEvidence {
             warnings.accept("The bundle lacks the signed records of some early erasures, which still count."
                     + " Keep any other bundle that has them.");
         }
+        if (lacksLists(folder)) {
+            warnings.accept(
+                    "The bundle lacks some lists of erased rows, which are lost or too large. Its audit fails while such an erasure is half done, and top-ups after its restore wait for those lists.");
+        }
         SortedSet<String> forgotten = new TreeSet<>();
         for (Obligation owed : export.forgotten().obligations()) {
             if (owed.covers()
@@ -94,6 +106,43 @@ final class CustodyEvidence {
                             + ", which a restored gate may need. Keep any other bundle or export that has those manifests.");
         }
         new BundledKeys(folder, export).warnOfLosses(warnings);
+    }
+
+    /** The open erasures come first, since an audit needs their lists while they are half done. */
+    private void copyLists(EvidenceExport target) throws IOException {
+        long roomBytes = MAX_LIST_BYTES;
+        for (String name : listIndexes(custody)) {
+            List<ListIndex.Piece> pieces = target.copyIfKept(name).map(ListIndex::parse).stream()
+                    .flatMap(ListIndex::pieces)
+                    .toList();
+            long bytes = pieces.stream().mapToLong(ListIndex.Piece::entries).sum() * ListIndex.Piece.ENTRY_BYTES;
+            if (bytes <= roomBytes) {
+                roomBytes -= bytes;
+                target.copyEach(Lists.transform(pieces, ListIndex.Piece::name));
+            }
+        }
+    }
+
+    private boolean lacksLists(EvidenceFolder folder) throws IOException {
+        for (String name : listIndexes(custody)) {
+            if (folder.find(name)
+                    .map(ListIndex::parse)
+                    .filter(index -> index.pieces()
+                            .allMatch(piece -> Files.exists(folder.nodes().resolve(piece.name()))))
+                    .isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static List<String> listIndexes(Custody custody) {
+        return Stream.concat(
+                        OpenErasures.of(custody).selectors().stream(), custody.closedLists().all().reversed().stream())
+                .flatMap(each -> Stream.ofNullable(each.list()))
+                .flatMap(list -> list.indexes().stream())
+                .distinct()
+                .toList();
     }
 
     private static void copyWithPages(String node, EvidenceExport target) throws IOException {

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
 import java.util.Comparator;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -30,7 +29,7 @@ public record Selection(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<List<String>> lines,
         @Nullable Value before,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Value> set) {
-    /** Each task holds the lines of every open erasure. */
+    /** Each task of {@code erase} holds all lines. */
     public static final int MAX_LINES = 100_000;
 
     private static final int MAX_CHARACTERS = 16 << 20;
@@ -82,14 +81,9 @@ public record Selection(
         return lines.stream().map(line -> new Value(column, line.get(index)));
     }
 
-    /** Whether both select and change the same rows, in whatever order they give columns and lines. */
-    public boolean isSameAs(Selection other) {
-        return unordered().equals(other.unordered());
-    }
-
-    /** One byte that tells most selections apart, and is too short to give their values away. */
-    public int checkByte() {
-        return HexFormat.fromHexDigits(Json.sha256(unordered()), 0, 2);
+    /** Equal for selections of the same rows, in whatever order they give columns and lines. It tells nothing without the key. */
+    public String fingerprint(String key) {
+        return Json.sha256(List.of(key, unordered()));
     }
 
     private List<?> unordered() {

@@ -4,16 +4,18 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import shardproof.row.Column;
 
 /**
  * A selection, with all that any job needs to find its columns in the archive's files. It holds values of rows, and so lies
- * only in scratch.
+ * only in scratch, while {@code erase} runs.
  *
  * @param salt random, so that nobody can guess the values from the name under which this is stored
  * @param named the jobs that the operator has named, the announcing one among them
@@ -76,6 +78,51 @@ public record Selector(
     }
 
     /**
+     * The columns by which a list knows the selected rows of a job again: its key, and those that have selected them and stay as they are.
+     * So a list never picks a row that this selector would not, even where a key repeats outside the job's range.
+     *
+     * @return a selector without values of rows, whose selection begins with the job's key
+     */
+    public Selector identifying(Job job) {
+        Selector own = in(job);
+        List<Column> read = new ArrayList<>(own.columns);
+        SideSettings side = own.settings;
+        Set<String> identity = new LinkedHashSet<>();
+        for (String key : job.key()) {
+            Column column = job.columns().get(Column.names(job.columns()).indexOf(key));
+            String name = Column.names(own.columns).stream()
+                    .filter(each -> own.isReadAs(each, job.archiveSettings(), column))
+                    .findFirst()
+                    .orElse(Column.names(own.columns).contains(key) ? key + " (key)" : key);
+            if (!Column.names(read).contains(name)) {
+                read.add(column.named(name));
+                side = side.plusColumns(job.archiveSettings().renamed(Map.of(key, name)));
+            }
+            identity.add(name);
+        }
+        selection.selectsBy().stream()
+                .filter(name -> !selection.redacted().contains(name))
+                .forEach(identity::add);
+        List<String> only = List.of(job.name());
+        return new Selector(
+                new Selection(List.copyOf(identity), List.of(), null, selection.set()),
+                read,
+                own.optional,
+                side,
+                "",
+                only,
+                isReadByName(job) ? List.of() : only,
+                byRange);
+    }
+
+    /** Whether it was made for the job, or the job compares each of these columns. */
+    public boolean findsIn(Job job, List<String> names) {
+        return named.contains(job.name())
+                || names.stream()
+                        .allMatch(name -> counterpart(column(name), job).isPresent());
+    }
+
+    /**
      * Whether it is known what the selection means in a job's files. It is not if the job reads a column as another type, or does
      * not compare one that needs a unit or a text for NULL or may be absent, unless the operator vouches for that job by naming it.
      */
@@ -116,7 +163,7 @@ public record Selector(
 
     /** Other files may store a column under any name, so a job that was named for its own files goes by the job's name first. */
     private Optional<Column> counterpart(Column own, Job job) {
-        boolean byName = named.contains(job.name()) && !sharing.contains(job.name());
+        boolean byName = isReadByName(job);
         Stream<Column> namesake = job.columns().stream()
                 .filter(other -> other.name().equals(own.name()))
                 .filter(_ -> byName
@@ -127,6 +174,10 @@ public record Selector(
         return (byName ? Stream.concat(namesake, stored) : Stream.concat(stored, namesake))
                 .findFirst()
                 .filter(other -> other.typeText().equals(own.typeText()));
+    }
+
+    private boolean isReadByName(Job job) {
+        return named.contains(job.name()) && !sharing.contains(job.name());
     }
 
     private Stream<Column> storedAs(String own, Job job) {

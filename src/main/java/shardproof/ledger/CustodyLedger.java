@@ -234,7 +234,7 @@ final class CustodyLedger {
     private Outcome end(CustodyCommand.End command) {
         Act act = command.act();
         if (act.obligations().isEmpty()
-                || !act.obligations().stream().allMatch(id -> canEnd(act, find(id)) || canWithdraw(act, id))) {
+                || !act.obligations().stream().allMatch(id -> canEnd(act, find(id)) || canEndErasure(act, id))) {
             return Outcome.UNMET;
         }
         jobs.lasting().filter(job -> concerns(act, job.owed())).forEach(job -> job.end(act));
@@ -254,11 +254,15 @@ final class CustodyLedger {
     }
 
     private static boolean concerns(Act act, Custody custody) {
-        return act.obligations().stream().anyMatch(id -> custody.find(id) != null || custody.erasure(id) != null);
+        return act.obligations().stream().anyMatch(id -> custody.find(id) != null || custody.keepsErasure(id));
     }
 
-    private boolean canWithdraw(Act act, String erasure) {
-        return act.type() == Act.Type.WITHDRAW && custodies().anyMatch(custody -> custody.erasure(erasure) != null);
+    private boolean canEndErasure(Act act, String erasure) {
+        return custodies().anyMatch(custody -> switch (act.type()) {
+            case WITHDRAW -> custody.erasure(erasure) != null;
+            case RETIRE -> custody.keepsErasure(erasure);
+            case WAIVE, ERASE -> false;
+        });
     }
 
     private Outcome erase(ErasureCommand any, int version) {
@@ -274,12 +278,16 @@ final class CustodyLedger {
                         .forEach(job -> job.custody.owed = job.owed().replacingErasures(command::applyTo));
             case ErasureCommand.CloseErasures command ->
                 command.ids().forEach(id -> changeAllBut(command.spared(), custody -> custody.closing(id)));
+            case ErasureCommand.ListErasure command ->
+                change(command.job(), custody -> custody.replacingErasures(command::applyTo));
+            case ErasureCommand.FoldLists command ->
+                change(command.job(), custody -> custody.replacingLists(command.lists()));
             case ErasureCommand.KeepDoubts command -> changeAll(custody -> custody.replacing(command::applyTo));
             case ErasureCommand.KeepTallies command -> changeAll(custody -> custody.counting(command.tallies()));
             case ErasureCommand.ShelveActs command ->
-                Stream.ofNullable(jobs.find(command.job()))
-                        .forEach(job -> job.custody.owed = job.owed()
-                                .shelvingActs(command.ids(), command.earlier(), command.volume())
+                change(
+                        command.job(),
+                        custody -> custody.shelvingActs(command.ids(), command.earlier(), command.volume())
                                 .remembering(version >= Entry.UNMIXED ? command.ids() : Set.of()));
         }
         return Outcome.APPLIED;
@@ -298,15 +306,12 @@ final class CustodyLedger {
             }
         }
         Stream.ofNullable(command.opened())
-                .forEach(erasure -> jobs.unswept.remove(erasure.selector().folder()));
+                .flatMap(erasure -> Stream.ofNullable(erasure.selector().folder()))
+                .forEach(jobs.unswept::remove);
         jobs.lasting().forEach(job -> job.custody.subtract(command));
         left = left.after(Proofs.ofHeirs(command.remainders()));
-        if (!command.again().isEmpty() || !command.overtaken().isEmpty()) {
-            changeAll(custody ->
-                    custody.replacingErasures(each -> command.again().contains(each.id())
-                            ? each.announcedAgain()
-                            : command.overtaken().contains(each.id()) ? each.overtaken() : each));
-        }
+        command.relisted()
+                .forEach(lists -> change(command.jobs().getFirst(), custody -> custody.replacingLists(lists)));
         Erasure opened = command.opened();
         if (opened != null && !command.again().isEmpty()) {
             changeAll(custody -> custody.replacingErasures(
@@ -334,11 +339,21 @@ final class CustodyLedger {
         }
     }
 
-    /** Has the selectors deleted of the erasures that were open in these custodies, and are no more. */
+    /** Has the selections deleted that erasures of these custodies had, and that none has any more. */
     private void releaseSelectors(Stream<Custody> before) {
-        before.flatMap(custody -> custody.erasures().stream())
-                .filter(erasure -> custodies().allMatch(custody -> custody.erasure(erasure.id()) == null))
-                .forEach(erasure -> jobs.unswept.put(erasure.selector().folder(), erasure.job()));
+        before.flatMap(custody -> custody.erasures().stream()).forEach(erasure -> {
+            String folder = erasure.selector().folder();
+            if (folder != null
+                    && custodies()
+                            .flatMap(custody -> custody.erasures().stream())
+                            .noneMatch(open -> folder.equals(open.selector().folder()))) {
+                jobs.unswept.put(folder, erasure.job());
+            }
+        });
+    }
+
+    private void change(String name, UnaryOperator<Custody> change) {
+        Stream.ofNullable(jobs.find(name)).forEach(job -> job.custody.owed = change.apply(job.owed()));
     }
 
     private void changeAll(UnaryOperator<Custody> change) {

@@ -10,14 +10,16 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Amendments;
+import shardproof.rules.custody.ClosedLists;
 import shardproof.rules.custody.Doubt;
 import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Obligation;
+import shardproof.task.StoredSelector;
 
 /** The commands about erasures and tallies. They span jobs, since several can share an archive. */
 public sealed interface ErasureCommand extends CustodyCommand {
-    /** Records a folder of scratch that is about to get a selector. It is deleted unless an erasure opens with it. */
+    /** Records a folder of scratch that is about to get a selector. It is deleted once {@code erase} has ended. */
     @JsonTypeName("StageSelector")
     record StageSelector(String folder) implements ErasureCommand {
         /** No job has this name, so none's removal sweeps a selector that is about to be used. */
@@ -31,8 +33,8 @@ public sealed interface ErasureCommand extends CustodyCommand {
      * @param opened null if no row is left to erase
      * @param jobs the names of those that keep the act and the erasure, besides any that gets a remainder
      * @param outdated the ids of the records that an acceptance outdates
-     * @param again the ids of the open erasures that this one announces again, since their selectors are lost
-     * @param overtaken the ids of those whose selectors were lost when these remainders were made
+     * @param again only before format 12: the ids of the open erasures that this one announces again
+     * @param relisted for an acceptance of erased rows that have come back, the first job's lists without them
      */
     @JsonTypeName("Subtract")
     record Subtract(
@@ -43,13 +45,13 @@ public sealed interface ErasureCommand extends CustodyCommand {
             List<Heir> remainders,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> outdated,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> again,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> overtaken,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ClosedLists.Replacement> relisted,
             Stamp stamp)
             implements ErasureCommand {
         public Subtract {
             outdated = requireNonNullElse(outdated, Set.of());
             again = requireNonNullElse(again, Set.of());
-            overtaken = requireNonNullElse(overtaken, Set.of());
+            relisted = requireNonNullElse(relisted, List.of());
         }
     }
 
@@ -88,6 +90,20 @@ public sealed interface ErasureCommand extends CustodyCommand {
             spared = List.copyOf(requireNonNullElse(spared, List.of()));
         }
     }
+
+    /** Gives one job's copy of an erasure from before format 12 its list. */
+    @JsonTypeName("ListErasure")
+    record ListErasure(String job, StoredSelector list, String request) implements ErasureCommand {
+        Erasure applyTo(Erasure copy) {
+            return copy.id().equals(list.erasure()) && copy.selector().list() == null
+                    ? copy.withList(list, request)
+                    : copy;
+        }
+    }
+
+    /** Puts one list in the place of many, so that daily erasures do not fill the ledger. */
+    @JsonTypeName("FoldLists")
+    record FoldLists(String job, ClosedLists.Replacement lists) implements ErasureCommand {}
 
     /** Names tallies in the evidence, by {@link Provable#rowsId}. A job keeps those of its own records. */
     @JsonTypeName("KeepTallies")

@@ -161,7 +161,10 @@ final class JobCustody {
     private void voidVerdictsSince(Erasure erasure, Act withdrawal) {
         for (int shard : owed.shards().headSet(shards.size())) {
             if (erasure.verifiedBefore().getOrDefault(shard, -1L) != shards.generationOf(shard)) {
-                shards.raise(shard, "an erasure was withdrawn", new Command.Stamp(withdrawal.by(), withdrawal.at()));
+                shards.raise(
+                        shard,
+                        withdrawal.type() == Act.Type.WITHDRAW ? "an erasure was withdrawn" : "an erasure was retired",
+                        new Command.Stamp(withdrawal.by(), withdrawal.at()));
             }
         }
     }
@@ -181,12 +184,10 @@ final class JobCustody {
     }
 
     void end(Act act) {
-        for (Erasure erasure : owed.erasures()) {
-            if (act.obligations().contains(erasure.id())) {
-                shards.history.addErasure(act);
-                voidVerdictsSince(erasure, act);
-            }
-        }
+        act.obligations().stream().filter(owed::keepsErasure).forEach(_ -> shards.history.addErasure(act));
+        owed.erasures().stream()
+                .filter(erasure -> act.obligations().contains(erasure.id()))
+                .forEach(erasure -> voidVerdictsSince(erasure, act));
         record(
                 act,
                 act.obligations().stream()

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,14 +50,21 @@ public final class Eraser implements AutoCloseable {
      */
     public record Fate(Set<Integer> selecting, Set<Integer> changing) {}
 
+    /** With a list, the selector only names the columns from which its entries were hashed. */
+    public record Rule(Selector selector, @Nullable RowList list) {}
+
+    /** A row that is about to be listed, with its tenant's encoding and {@link RowList#markOf mark}. */
+    public record Listed(List<RowList.Entry> entries, ByteBuffer tenant, int mark, boolean changes) {}
+
     /**
      * For files that are read with these options.
      *
      * @param hashed the columns of a scanner that will read {@link #rows}
      * @param layout the job that gives the files their roles. Its columns may lie in the paths.
      */
-    public Eraser(List<Selector> given, List<Column> hashed, ReadOptions options, Job layout) {
-        List<Selector> all = given.stream().map(each -> each.in(layout)).toList();
+    public Eraser(List<Rule> given, List<Column> hashed, ReadOptions options, Job layout) {
+        List<Selector> all =
+                given.stream().map(each -> each.selector.in(layout)).toList();
         columns = new ArrayList<>(hashed);
         hashedColumns = hashed.size();
         side = options.side().forColumns(Column.names(hashed));
@@ -65,7 +74,7 @@ public final class Eraser implements AutoCloseable {
                         each -> Maps.toMap(each.selection().named(), name -> bind(each, name, layout)))
                 .toList();
         for (int index = 0; index < all.size(); index++) {
-            selectors.add(new RowSelector(all.get(index), indexes.get(index), columns, side));
+            selectors.add(new RowSelector(all.get(index), given.get(index).list, indexes.get(index), columns, side));
         }
         reader = new ParquetReader(columns);
     }
@@ -80,7 +89,7 @@ public final class Eraser implements AutoCloseable {
         return selectors.subList(first, selectors.size()).stream()
                 .anyMatch(selector -> IntStream.range(0, columns.size()).allMatch(column -> {
                     byte[] value = role.pathValues().get(columns.get(column).name());
-                    return value == null || selector.admits(column, value, value);
+                    return value == null || selector.admits(column, value);
                 }));
     }
 
@@ -103,9 +112,15 @@ public final class Eraser implements AutoCloseable {
         return selectors.get(selector).redactions().isEmpty();
     }
 
-    /** Whether it no longer selects a row that it has redacted. */
-    public boolean redactsItsOwnColumns(int selector) {
-        return selectors.get(selector).redactions().keySet().stream().anyMatch(selectors.get(selector)::selectsBy);
+    /** Hands over the rows that the selector {@code by} selects, as the list of the selector {@code into} hashes them. */
+    public void list(RowSource source, ReadOptions options, int by, int into, Consumer<Listed> sink) throws FileFault {
+        var choice = new Choice(null, List.of(selectors.get(by)), fate -> fate.selecting.contains(by));
+        source.read(reader, widened(options), RowReader.RowGroups.ALL, choice, batch -> {
+            for (int row = 0; row < batch.size(); row++) {
+                sink.accept(
+                        selectors.get(into).listed(batch, row, selectors.get(by).changes(batch, row)));
+            }
+        });
     }
 
     /** The rows of one fate, with the redactions of the {@code applied} selectors. A read without a choice gets the stored rows. */

@@ -2,6 +2,7 @@ package shardproof.scan;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -26,9 +27,17 @@ import shardproof.row.ColumnType;
 import shardproof.row.Encoder;
 import shardproof.row.Encoding;
 
-/** One erasure's selector, bound to the columns of a reader. */
+/** One erasure's selection or a section of its list, bound to the columns of a reader. */
 final class RowSelector {
     private final int[] matched;
+
+    /** If there is one, it picks the rows in place of {@link #lines}. */
+    private final @Nullable RowList list;
+
+    private final int tenant;
+
+    /** The matched columns, and then the redacted ones. A list knows by these that a row still has its former values. */
+    private final int[] withRedacted;
     /** The encodings of each line's values, one after the other. */
     private final Set<ByteBuffer> lines = new HashSet<>();
     /** By column, the values that the lines give it. */
@@ -41,9 +50,18 @@ final class RowSelector {
     private final Encoder encoder = new Encoder();
 
     /** {@code indexes} gives the place among {@code columns} of each column that the selector names. */
-    RowSelector(Selector selector, Map<String, Integer> indexes, List<Column> columns, SideSettings side) {
+    RowSelector(
+            Selector selector,
+            @Nullable RowList list,
+            Map<String, Integer> indexes,
+            List<Column> columns,
+            SideSettings side) {
+        this.list = list;
         Selection selection = selector.selection();
         matched = selection.columns().stream().mapToInt(indexes::get).toArray();
+        tenant = list == null ? -1 : requireNonNull(indexes.get(list.tenantColumn()));
+        withRedacted = Ints.concat(
+                matched, selection.redacted().stream().mapToInt(indexes::get).toArray());
         for (List<String> line : selection.lines()) {
             encoder.clear();
             for (int field = 0; field < matched.length; field++) {
@@ -81,12 +99,17 @@ final class RowSelector {
     }
 
     boolean selectsBy(int column) {
-        return values.containsKey(column) || (before != null && before.column() == column);
+        return Ints.contains(matched, column) || (before != null && before.column() == column);
+    }
+
+    /** Whether a row with this value in a column can be selected. */
+    boolean admits(int column, byte[] value) {
+        return list == null ? admits(column, value, value) : column != tenant || list.mayHave(ByteBuffer.wrap(value));
     }
 
     /** Whether a row can be selected whose value in this column lies between two encoded values, both included. */
     boolean admits(int column, byte[] least, byte[] greatest) {
-        if (least.length == 0 || !selectsBy(column)) {
+        if (list != null || least.length == 0 || !selectsBy(column)) {
             return true;
         }
         if (Encoding.isNull(least, 0) || (before != null && before.column() == column && !before.contains(least, 0))) {
@@ -99,6 +122,9 @@ final class RowSelector {
     }
 
     boolean selects(RowReader.Batch batch, int row) throws FileFault {
+        if (list != null) {
+            return list.mayHave(encode(batch, row, tenant)) && list.has(encode(batch, row, matched));
+        }
         if (before != null
                 && !before.contains(encode(batch, row, before.column()).array(), 0)) {
             return false;
@@ -108,12 +134,26 @@ final class RowSelector {
 
     /** Whether a selected row is not yet as the erasure leaves it. */
     boolean changes(RowReader.Batch batch, int row) throws FileFault {
+        if (list != null) {
+            return redactions.isEmpty() || list.has(encode(batch, row, withRedacted));
+        }
         for (Map.Entry<Integer, byte[]> redaction : redactions.entrySet()) {
             if (!encode(batch, row, redaction.getKey()).equals(ByteBuffer.wrap(redaction.getValue()))) {
                 return true;
             }
         }
         return redactions.isEmpty();
+    }
+
+    /** What its list has to hold of a row. */
+    Eraser.Listed listed(RowReader.Batch batch, int row, boolean changes) throws FileFault {
+        RowList own = requireNonNull(list);
+        RowList.Entry identity = own.entryOf(encode(batch, row, matched));
+        List<RowList.Entry> entries = changes && !redactions.isEmpty()
+                ? List.of(identity, own.entryOf(encode(batch, row, withRedacted)))
+                : List.of(identity);
+        int mark = own.markOf(encode(batch, row, tenant));
+        return new Eraser.Listed(entries, ByteBuffer.wrap(encoder.toByteArray()), mark, changes);
     }
 
     private ByteBuffer encode(RowReader.Batch batch, int row, int... columns) throws FileFault {

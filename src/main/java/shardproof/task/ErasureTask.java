@@ -7,7 +7,7 @@ import shardproof.manifest.Page;
 import shardproof.reconcile.Digest;
 import shardproof.workstore.Ref;
 
-/** Sums up what erasures take from an archive, and splits digests by tenant. */
+/** Lists and sums up what erasures take from an archive, and splits digests by tenant. */
 public sealed interface ErasureTask<R extends Result> extends ProofTask<R> {
     /**
      * Finds what some erasures change in the picked rows, beyond those that the pick applies. It reads only the files whose
@@ -25,6 +25,34 @@ public sealed interface ErasureTask<R extends Result> extends ProofTask<R> {
     @JsonTypeName("sum-tenants")
     record SumTenants(List<Stored> scans, ProofTask.Pick pick, List<Integer> shards, boolean byFile)
             implements ErasureTask<TenantSums>, Kept<TenantSums> {}
+
+    /** Stores the entries of the rows that a selection picks, hashed with {@code key}. */
+    @JsonTypeName("list-selected")
+    record ListSelected(List<Stored> scans, ProofTask.Reading reading, StoredSelector selection, String key)
+            implements ErasureTask<ListedPieces> {
+        @Override
+        public String toString() {
+            return "list of " + selection.erasure();
+        }
+    }
+
+    /**
+     * Stores the entries of a list whose rows are in the archive, as accepted ones.
+     *
+     * @param tenants as text, those whose rows are accepted, besides all rows of the {@code shards}
+     */
+    @JsonTypeName("list-accepted")
+    record ListAccepted(
+            List<Stored> scans,
+            ProofTask.Reading reading,
+            StoredSelector list,
+            List<Integer> shards,
+            List<String> tenants)
+            implements ErasureTask<ListedPieces> {}
+
+    /** Stores and names one {@link ListIndex} with the sections of some others, and with further pieces. */
+    @JsonTypeName("store-list")
+    record StoreList(List<String> indexes, List<ListIndex.Section> further) implements ErasureTask<Result.Named> {}
 
     /** Stores a tally in the evidence and names it, unless it does not add up to {@code rows}. */
     @JsonTypeName("store-tally")

@@ -18,6 +18,7 @@ public sealed interface Result
                 SelectedSums,
                 TenantSums,
                 ClosestTally,
+                ListedPieces,
                 ManifestResult,
                 CustodyResult,
                 DatabaseResult,

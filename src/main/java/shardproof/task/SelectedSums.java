@@ -1,5 +1,7 @@
 package shardproof.task;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
@@ -18,7 +20,9 @@ import shardproof.reconcile.Digest;
  * @param changes by shard, for those in which a picked row changes
  * @param selected how many rows each of the added erasures selects in the whole archive, compared or not
  * @param left how many of those are not yet as the erasure leaves them
- * @param lost the erasures whose selectors the work store has lost, and which therefore select nothing
+ * @param lost the erasures whose lists the work store has lost, and which therefore select nothing
+ * @param met those of the pick's own erasures that have a row which an added one selects
+ * @param exceeded those of them that lack such a row
  * @param tenants {@link Change#taken} by tenant
  */
 @JsonTypeName("selected-sums")
@@ -27,12 +31,16 @@ public record SelectedSums(
         Map<String, Long> selected,
         Map<String, Long> left,
         Set<String> lost,
+        Set<String> met,
+        Set<String> exceeded,
         TenantSums tenants)
         implements Result {
     public static final SelectedSums NONE = of(List.of());
 
     public SelectedSums {
         lost = ImmutableSortedSet.copyOf(lost);
+        met = ImmutableSortedSet.copyOf(requireNonNullElse(met, Set.<String>of()));
+        exceeded = ImmutableSortedSet.copyOf(requireNonNullElse(exceeded, Set.<String>of()));
     }
 
     /**
@@ -66,22 +74,33 @@ public record SelectedSums(
         Map<String, Long> selected = new TreeMap<>();
         Map<String, Long> left = new TreeMap<>();
         Set<String> lost = new TreeSet<>();
+        Set<String> met = new TreeSet<>();
+        Set<String> exceeded = new TreeSet<>();
         for (SelectedSums part : parts) {
             part.changes.forEach((shard, change) -> changes.merge(shard, change, Change::plus));
             part.selected.forEach((id, rows) -> selected.merge(id, rows, Long::sum));
             part.left.forEach((id, rows) -> left.merge(id, rows, Long::sum));
             lost.addAll(part.lost);
+            met.addAll(part.met);
+            exceeded.addAll(part.exceeded);
         }
         return new SelectedSums(
-                changes, selected, left, lost, TenantSums.of(Lists.transform(parts, SelectedSums::tenants)));
+                changes,
+                selected,
+                left,
+                lost,
+                met,
+                exceeded,
+                TenantSums.of(Lists.transform(parts, SelectedSums::tenants)));
     }
 
     public Change changeOf(int shard) {
         return changes.getOrDefault(shard, Change.NONE);
     }
 
+    /** The lost erasures count too, so that the leader can drop this result before a bundle brings their lists back. */
     @Override
     public Stream<String> objects() {
-        return tenants.objects();
+        return Stream.concat(tenants.objects(), lost.stream());
     }
 }

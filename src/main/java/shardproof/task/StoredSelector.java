@@ -3,23 +3,39 @@ package shardproof.task;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
 import shardproof.common.Sha256;
+import shardproof.job.Job;
 import shardproof.job.Selector;
 import shardproof.workstore.LostObjectException;
 import shardproof.workstore.Scratch;
 
 /**
- * Where an erasure's selector lies.
+ * What picks an erasure's rows. That is its list, once it has one. Until then it is the operator's selection, which has values of rows
+ * and so lies in scratch.
  *
  * @param erasure the id of its act
- * @param folder the id of a folder of scratch that holds nothing else
+ * @param folder the id of a folder of scratch that holds nothing but the selection; null if there is a list, like {@code sha256}
  */
-public record StoredSelector(String erasure, String folder, String sha256) {
-    /** Empty if the work store has lost it. {@code scratch} opens a folder by its id. */
+public record StoredSelector(
+        String erasure,
+        @Nullable String folder,
+        @Nullable String sha256,
+        @Nullable ErasedList list) {
+    public static StoredSelector ofList(String erasure, ErasedList list) {
+        return new StoredSelector(erasure, null, null, list);
+    }
+
+    /** Whether it can pick a row of this job's shard. */
+    public boolean concerns(Job job, int shard) {
+        return list == null || list.concerns(job, shard);
+    }
+
+    /** The selection; empty if the work store lacks it. {@code scratch} opens a folder by its id. */
     public Optional<Selector> read(Function<String, Scratch> scratch) throws IOException {
         // A bundle brings these names, and could make them up.
-        if (!folder.matches("[0-9a-f]{32}") || !Sha256.isHex(sha256)) {
+        if (folder == null || sha256 == null || !folder.matches("[0-9a-f]{32}") || !Sha256.isHex(sha256)) {
             return Optional.empty();
         }
         try {

@@ -67,9 +67,8 @@ class InterruptedActTest extends OnErasures {
                 List.of(),
                 Set.of(),
                 Set.of(first),
-                Set.of(),
+                List.of(),
                 new Command.Stamp("test", "2027-01-01T00:00:00Z")));
-        assertThat(ledger().state("notes").custody().erasure(first).checkByte()).isNull();
         site.delete("state/work/scratch");
         recorded(withdraw(erase(tenants(4))));
         List<String> tied = new ArrayList<>(List.of(first));

@@ -113,7 +113,10 @@ class EraserTest {
 
     private static Eraser eraser(Selection selection) {
         return new Eraser(
-                List.of(Selector.of(selection, job, "")), List.of(), ReadOptions.of(job, FileRole.ARCHIVE), job);
+                List.of(new Eraser.Rule(Selector.of(selection, job, ""), null)),
+                List.of(),
+                ReadOptions.of(job, FileRole.ARCHIVE),
+                job);
     }
 
     private static Count count(Selection selection) throws FileFault {

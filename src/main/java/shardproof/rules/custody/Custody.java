@@ -62,6 +62,7 @@ public final class Custody {
      * @param watched only in a bundle, and in the temporary jobs that audit it
      * @param outdated the ids of the records that acts have outdated, as {@link OutdatingRule} says
      * @param moves when an obligation last got another home under format 10, in milliseconds since 1970; it rises with each move
+     * @param closedLists null if there have never been any
      */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public record Stored(
@@ -75,8 +76,10 @@ public final class Custody {
             Set<String> shelvedActs,
             List<VanishedSourceRule.Watched> watched,
             Set<String> outdated,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long moves) {
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long moves,
+            @Nullable ClosedLists closedLists) {
         public Stored {
+            closedLists = ClosedLists.NONE.equals(closedLists) ? null : closedLists;
             outdated = ImmutableSortedSet.copyOf(Objects.requireNonNullElse(outdated, Set.<String>of()));
             obligations = List.copyOf(Objects.requireNonNullElse(obligations, List.of()));
             heirs = List.copyOf(Objects.requireNonNullElse(heirs, List.of()));
@@ -102,7 +105,8 @@ public final class Custody {
                     Set.of(),
                     List.of(),
                     Set.of(),
-                    0);
+                    0,
+                    null);
         }
 
         Stored with(List<Obligation> otherObligations, List<Heir> otherHeirs) {
@@ -117,7 +121,8 @@ public final class Custody {
                     shelvedActs,
                     watched,
                     outdated,
-                    moves);
+                    moves,
+                    closedLists);
         }
 
         Stored withErasures(List<Erasure> others) {
@@ -132,7 +137,8 @@ public final class Custody {
                     shelvedActs,
                     watched,
                     outdated,
-                    moves);
+                    moves,
+                    closedLists);
         }
 
         Stored withTallies(List<Counted> others) {
@@ -147,7 +153,8 @@ public final class Custody {
                     shelvedActs,
                     watched,
                     outdated,
-                    moves);
+                    moves,
+                    closedLists);
         }
 
         Stored withActs(List<Act> others, List<String> volumes) {
@@ -162,7 +169,8 @@ public final class Custody {
                     shelvedActs,
                     watched,
                     outdated,
-                    moves);
+                    moves,
+                    closedLists);
         }
 
         Stored withShelvedActs(Set<String> others) {
@@ -177,7 +185,8 @@ public final class Custody {
                     others,
                     watched,
                     outdated,
-                    moves);
+                    moves,
+                    closedLists);
         }
 
         Stored withWatched(List<VanishedSourceRule.Watched> others) {
@@ -192,7 +201,8 @@ public final class Custody {
                     shelvedActs,
                     others,
                     outdated,
-                    moves);
+                    moves,
+                    closedLists);
         }
 
         Stored withMoves(long count) {
@@ -207,7 +217,24 @@ public final class Custody {
                     shelvedActs,
                     watched,
                     outdated,
-                    count);
+                    count,
+                    closedLists);
+        }
+
+        Stored withClosedLists(ClosedLists others) {
+            return new Stored(
+                    obligations,
+                    heirs,
+                    acts,
+                    shelvedReleases,
+                    erasures,
+                    tallies,
+                    actVolumes,
+                    shelvedActs,
+                    watched,
+                    outdated,
+                    moves,
+                    others);
         }
 
         Stored withOutdated(Set<String> others) {
@@ -222,7 +249,8 @@ public final class Custody {
                     shelvedActs,
                     watched,
                     others,
-                    moves);
+                    moves,
+                    closedLists);
         }
     }
 
@@ -318,6 +346,19 @@ public final class Custody {
                 .filter(each -> each.id().equals(id))
                 .findFirst()
                 .orElse(null);
+    }
+
+    public ClosedLists closedLists() {
+        return Objects.requireNonNullElse(stored.closedLists, ClosedLists.NONE);
+    }
+
+    public Custody replacingLists(ClosedLists.Replacement change) {
+        return with(closedLists().after(change));
+    }
+
+    /** Whether it has the erasure open, or keeps its list. */
+    public boolean keepsErasure(String id) {
+        return erasure(id) != null || closedLists().has(id);
     }
 
     public List<Counted> tallies() {
@@ -510,13 +551,16 @@ public final class Custody {
                 united(stored.heirs, other.heirs(), Heir::id, (own, given) -> own.alsoOf(given.of())),
                 united(stored.acts, other.acts(), Act::id, (own, _) -> own),
                 united(stored.shelvedReleases, other.shelvedReleases(), Release::certificate, (own, _) -> own),
-                united(stored.erasures, other.erasures(), Erasure::id, (own, _) -> own),
+                united(stored.erasures, other.erasures(), Erasure::id, Erasure::union),
                 united(other.tallies(), stored.tallies, Counted::rows, (_, own) -> own),
                 united(stored.actVolumes, other.actVolumes(), name -> name, (own, _) -> own),
                 Sets.union(stored.shelvedActs, other.stored.shelvedActs),
                 united(stored.watched, other.watched(), each -> String.valueOf(each.shard()), (own, _) -> own),
                 Sets.union(stored.outdated, other.stored.outdated),
-                Math.max(stored.moves, other.stored.moves)));
+                Math.max(stored.moves, other.stored.moves),
+                closedLists().revision() >= other.closedLists().revision()
+                        ? closedLists().union(other.closedLists(), this::hasClosed)
+                        : other.closedLists().union(closedLists(), other::hasClosed)));
         for (Erasure erasure : all.erasures()) {
             String id = erasure.id();
             if (all.hasWithdrawn(id)) {
@@ -525,7 +569,7 @@ public final class Custody {
                 all = all.closing(id);
             }
         }
-        return all;
+        return all.with(all.closedLists().without(all::hasEnded));
     }
 
     /** Keeps an open erasure, with its act. */
@@ -560,7 +604,11 @@ public final class Custody {
     /** The erasure's remainders stand for good, and those that they supersede go. */
     public Custody closing(String erasure) {
         Erasure open = erasure(erasure);
-        return open == null ? this : outdating(open.outdates()).ending(erasure, RemainderRule.afterClosing(this, open));
+        return open == null
+                ? this
+                : outdating(open.outdates())
+                        .with(closedLists().plus(open.selector()))
+                        .ending(erasure, RemainderRule.afterClosing(this, open));
     }
 
     /** Takes those of the tallies, given by their rows, that are its own records'. */
@@ -609,9 +657,12 @@ public final class Custody {
                     case RETIRE -> act.keptUntil() == null ? each.with(State.RETIRED) : each;
                     case WAIVE, ERASE -> each;
                 });
-        for (Erasure erasure :
-                select(stored.erasures, each -> act.type() == Act.Type.WITHDRAW && ids.contains(each.id()))) {
-            ended = ended.withdrawing(erasure.id());
+        for (Erasure erasure : select(stored.erasures, each -> ids.contains(each.id()))) {
+            ended = switch (act.type()) {
+                case WITHDRAW -> ended.withdrawing(erasure.id());
+                case RETIRE -> ended.closing(erasure.id());
+                case WAIVE, ERASE -> ended;
+            };
         }
         return ended.union(new Custody(new Stored(List.of(), List.of(), List.of(act), List.of())));
     }
@@ -690,9 +741,17 @@ public final class Custody {
         return obligations.equals(stored.obligations) ? this : new Custody(stored.with(obligations, stored.heirs));
     }
 
-    private Custody withdrawing(String erasure) {
-        return ending(erasure, RemainderRule.afterWithdrawing(this, erasure))
-                .replacingErasures(each -> each.afterWithdrawalOf(erasure));
+    private Custody with(ClosedLists lists) {
+        return lists.equals(closedLists()) ? this : new Custody(stored.withClosedLists(lists));
+    }
+
+    /** Whether an act has withdrawn the erasure, or has retired its list. */
+    private boolean hasEnded(String erasure) {
+        return stored.acts.stream().anyMatch(act -> act.obligations().contains(erasure));
+    }
+
+    Custody withdrawing(String erasure) {
+        return ending(erasure, RemainderRule.afterWithdrawing(this, erasure));
     }
 
     private Custody ending(String erasure, List<Heir> heirs) {

@@ -8,12 +8,13 @@ import java.util.stream.Stream;
 import shardproof.reconcile.SourceKeys;
 import shardproof.rules.Decision;
 
-/** What tells the erased rows of a shard without a release from late ones, once their selectors are gone. */
+/** What tells late rows from those that an act without a list has given up, in a shard without a release. */
 public record ErasedKeys(Custody custody, int shard) {
     /** The open obligations from which an act has taken rows for good. */
     public List<Obligation> reduced() {
         var surplus = new SurplusRule(custody);
         return custody.open(shard).stream()
+                .filter(_ -> Remainder.hasUnlistedRows(custody.lineage(custody.open(shard))))
                 .filter(owed -> surplus.hasErasedRows(owed)
                         || custody.lineage(owed).stream()
                                 .anyMatch(record -> record instanceof Heir heir

@@ -1,80 +1,42 @@
 package shardproof.rules.custody;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
-import shardproof.job.Selection;
-import shardproof.job.Selector;
 import shardproof.reconcile.Digest;
 
 /** When an erasure is refused, and which obligations it concerns. */
 public final class ErasureRule {
     private ErasureRule() {}
 
-    /** Two erasures can be open together only if the order in which they are carried out makes no difference. */
-    public static @Nullable Refusal clash(Selector added, String id, Selector open) {
-        return redactsWhatSelects(added, open) || redactsWhatSelects(open, added) || setDifferently(added, open)
-                ? new Refusal(
-                        Code.ERASURE_OPEN,
-                        "the erasure " + id
-                                + " is still open, and one of the two redacts a column that the other selects by or sets differently."
-                                + " Carry it out first, or run " + ActAdvice.withdraw(List.of(id)))
-                : null;
-    }
-
-    /** Whether a row may be selected by both, as one job reads them. */
-    public static boolean mayOverlap(Selector one, Selector other) {
-        return one.selection().columns().stream()
-                .filter(name -> other.selection().columns().contains(name)
-                        && one.isReadAs(name, other.settings(), other.column(name)))
-                .noneMatch(name -> Collections.disjoint(valuesOf(one, name), valuesOf(other, name)));
-    }
-
-    /** Whether a deletion selects every row that a redaction does, be it redacted already or not. */
-    public static boolean covers(Selector deletion, Selector redaction) {
-        Selection wide = deletion.selection();
-        Selection narrow = redaction.selection();
-        Set<List<String>> lines = Set.copyOf(wide.lines());
-        return wide.set().isEmpty()
-                && !narrow.set().isEmpty()
-                && !redactsWhatSelects(redaction, deletion)
-                && narrow.columns().containsAll(wide.columns())
-                && (wide.before() == null || wide.before().equals(narrow.before()))
-                && wide.selectsBy().stream()
-                        .allMatch(name -> deletion.column(name).equals(redaction.column(name)))
-                && deletion.settings()
-                        .forColumns(wide.selectsBy())
-                        .equals(redaction.settings().forColumns(wide.selectsBy()))
-                && (wide.columns().isEmpty()
-                        || narrow.lines().stream()
-                                .allMatch(line -> lines.contains(Lists.transform(
-                                        wide.columns(),
-                                        name -> line.get(narrow.columns().indexOf(name))))));
-    }
-
-    private static Set<ByteBuffer> valuesOf(Selector selector, String column) {
-        return selector.selection()
-                .valuesOf(column)
-                .map(value ->
-                        ByteBuffer.wrap(value.encoded(selector.column(column).type())))
-                .collect(Collectors.toSet());
-    }
-
-    /** What another act takes cannot be told from what this erasure does, so no digest would pass the archive once both are carried out. */
-    public static Refusal withoutValues(String id) {
+    /** A withdrawal of either could not tell which form of such a row is owed again. */
+    public static Refusal sharingRedactedRows(String id) {
         return new Refusal(
                 Code.ERASURE_OPEN,
-                "the erasure " + id + " is still open in the same shard, and the work store lacks its values."
-                        + " First run that erase again, or carry it out and audit, or run "
-                        + ActAdvice.withdraw(List.of(id)));
+                "the erasure " + id
+                        + " is still open and has some of these rows, and a redaction may share no row with another open erasure."
+                        + " Carry it out and audit first, or run " + ActAdvice.withdraw(List.of(id)));
+    }
+
+    /** Without an erasure's list, nothing tells its rows from those that a verdict or an act would make owed. */
+    public static Refusal withoutList(Code code, Collection<String> ids) {
+        return new Refusal(
+                code,
+                "the work store lacks the list of rows of the erasure " + String.join(", ", ids)
+                        + ". Restore a bundle that has it, or see to it that those rows are gone and give the list up with "
+                        + ActAdvice.retire(String.join(" ", ids)));
+    }
+
+    /** Deleting them at once could destroy rows that another job owes by now. */
+    public static Refusal ofReturnedRows(int shard) {
+        return new Refusal(
+                Code.RELEASED_ROWS_DIFFER,
+                "both sides have erased rows again, which another obligation may owe by now. Make them owed with "
+                        + ActAdvice.accept(List.of(shard)) + ", and announce a new erasure before you delete them");
     }
 
     /** The ids of the records that need the same remainder, since they have the same rows whichever erasure is withdrawn. */
@@ -176,21 +138,5 @@ public final class ErasureRule {
                 "no audit has counted the tenants of " + ObligationText.describe(owed)
                         + ". Put the rows back and audit, or accept the whole shard as it is with "
                         + ActAdvice.accept(List.of(owed.shard())));
-    }
-
-    private static boolean redactsWhatSelects(Selector redacting, Selector selecting) {
-        return redacting.selection().redacted().stream()
-                .anyMatch(own -> selecting.selection().selectsBy().stream()
-                        .anyMatch(other -> redacting.isSame(own, selecting.settings(), other)));
-    }
-
-    private static boolean setDifferently(Selector one, Selector other) {
-        return one.selection().set().stream()
-                .anyMatch(own -> other.selection().set().stream()
-                        .anyMatch(given -> one.isSame(own.column(), other.settings(), given.column())
-                                && !Arrays.equals(
-                                        own.encoded(one.column(own.column()).type()),
-                                        given.encoded(
-                                                other.column(given.column()).type()))));
     }
 }

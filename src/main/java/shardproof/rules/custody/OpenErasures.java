@@ -2,11 +2,15 @@ package shardproof.rules.custody;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
+import com.google.common.collect.Maps;
 import com.google.common.graph.Traverser;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import shardproof.job.Job;
+import shardproof.reconcile.Digest;
+import shardproof.task.ErasedList;
 import shardproof.task.StoredSelector;
 
 /**
@@ -39,14 +43,31 @@ public record OpenErasures(List<Erasure> all, Custody custody) {
     /**
      * Whether rows prove a record although these erasures had to change them first. Leaving rows out is only a pick. But a
      * redaction could make a damaged value look like the owed one, so the record must have given that value up.
-     *
-     * @param lost the erasures whose selectors are lost, and which the operator may have announced again
      */
-    public boolean allow(Provable record, Set<String> changing, Set<String> lost) {
+    public boolean allow(Provable record, Set<String> changing) {
         return all.stream()
-                        .filter(erasure -> erasure.redacts() && changing.contains(erasure.id()))
-                        .allMatch(erasure -> restsOn(record, erasure.id()))
-                || lost.stream().anyMatch(erasure -> restsOn(record, erasure));
+                .filter(erasure -> erasure.redacts() && changing.contains(erasure.id()))
+                .allMatch(erasure -> restsOn(record, erasure.id()));
+    }
+
+    /** The ids of those of the {@code lost} erasures that may have rows in a job's shard. */
+    public List<String> lostIn(Job job, int shard, Set<String> lost) {
+        return selectors().stream()
+                .filter(each -> lost.contains(each.erasure()) && each.concerns(job, shard))
+                .map(StoredSelector::erasure)
+                .toList();
+    }
+
+    /** Whether a remainder lacks every row that a deletion has listed in its shard, so that none of those was a late one. */
+    public boolean hasTakenAllListed(String erasure, Remainder resting, Job job, int shard) {
+        long taken = Maps.filterKeys(resting.parts(), by -> by.contains(erasure)).values().stream()
+                .mapToLong(Digest::count)
+                .sum();
+        return all.stream()
+                .filter(each -> each.id().equals(erasure) && !each.redacts())
+                .flatMap(each -> Stream.ofNullable(each.selector().list()))
+                .anyMatch(list -> ErasedList.placingOf(job).equals(list.placing())
+                        && Long.valueOf(taken).equals(list.rows().get(shard)));
     }
 
     /** Whether the record still has rows that the erasure takes. */
@@ -57,7 +78,7 @@ public record OpenErasures(List<Erasure> all, Custody custody) {
                 && Iterables.any(remainders.breadthFirst(record), heir -> RemainderRule.restsOn(heir, erasure));
     }
 
-    /** The same for any of these erasures whose selector is not {@code lost}. */
+    /** The same for any of these erasures whose list is not {@code lost}. */
     public boolean precedesAny(Provable record, Set<String> lost) {
         return all.stream().map(Erasure::id).anyMatch(id -> !lost.contains(id) && precedes(record, id));
     }
@@ -69,39 +90,8 @@ public record OpenErasures(List<Erasure> all, Custody custody) {
         return ImmutableList.copyOf(heirs.breadthFirst(first));
     }
 
-    /** Whether the record is known to lack the owed rows that the erasure takes. */
-    public boolean isLeftBy(Provable record, String erasure) {
-        List<Provable> unerased = custody.lineage(custody.open(record.shard())).stream()
-                .filter(each -> precedes(each, erasure))
-                .toList();
-        Traverser<Provable> verdicts =
-                Traverser.forGraph(each -> Iterables.filter(custody.heirsOf(each), heir -> heir.remainder() == null));
-        return restsOn(record, erasure)
-                && !precedes(record, erasure)
-                && (record.remainder() != null
-                        || Streams.stream(verdicts.breadthFirst(unerased)).noneMatch(record::hasRowsOf));
-    }
-
-    /** Whether a verdict has added rows to what the erasure leaves, and it has taken none from those. They may be its very rows. */
-    public boolean hasGainedRowsSince(Provable record, String erasure) {
-        List<Heir> remainders = remaindersOf(erasure, record.shard());
-        List<Heir> verdicts = remainders.stream()
-                .flatMap(left -> custody.heirsOf(left).stream()
-                        .filter(heir -> heir.basis() != null
-                                && heir.digest().count() > left.digest().count()))
-                .filter(verdict -> custody.heirsOf(verdict).stream()
-                        .filter(remainders::contains)
-                        .allMatch(verdict::hasRowsOf))
-                .toList();
-        return custody.lineage(verdicts).stream().anyMatch(record::hasRowsOf);
-    }
-
     private boolean restsOn(Provable record, String erasure) {
         return custody.lineage(remaindersOf(erasure, record.shard())).stream().anyMatch(record::hasRowsOf);
-    }
-
-    public boolean concerns(String erasure, int shard) {
-        return !remaindersOf(erasure, shard).isEmpty();
     }
 
     private List<Heir> remaindersOf(String erasure, int shard) {

@@ -30,14 +30,16 @@ import shardproof.rules.TopUp;
  * @param taken what comes back if one of those is withdrawn, where that is known to give the digest of real rows again
  * @param uniqueKeys whether a verdict has shown that no key repeats among its rows
  * @param shared what comes back, beyond that, only once several have all been withdrawn
+ * @param listed whether a list has each row that it lacks. None has those of an acceptance, or of an erasure from before ledger format 12.
  */
 public record Remainder(
         Set<String> erasures,
         Map<String, Digest> taken,
         boolean uniqueKeys,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Shared> shared) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Shared> shared,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean listed) {
     /** That of rows which are taken as they are. */
-    public static final Remainder NONE = new Remainder(Set.of(), Map.of(), false, List.of());
+    public static final Remainder NONE = new Remainder(Set.of(), Map.of(), false, List.of(), false);
 
     private static final int MOST_COMBINED = 8;
 
@@ -68,12 +70,18 @@ public record Remainder(
                         Set.of(),
                         Map.of(),
                         record.basis() != null && (topUp == null || topUp.erased() == null),
-                        List.of()));
+                        List.of(),
+                        true));
     }
 
     /** One that rests on these erasures, although none has taken an owed row. */
     public static Remainder untouchedBy(Set<String> erasures) {
-        return new Remainder(erasures, Maps.toMap(erasures, _ -> Digest.EMPTY), false, List.of());
+        return new Remainder(erasures, Maps.toMap(erasures, _ -> Digest.EMPTY), false, List.of(), false);
+    }
+
+    /** Whether an act has taken rows from one of these records that no list has. */
+    public static boolean hasUnlistedRows(List<Provable> records) {
+        return records.stream().anyMatch(record -> !of(record).listed);
     }
 
     /** Whether the record is a remainder that no withdrawal can drop. */
@@ -105,21 +113,19 @@ public record Remainder(
 
     /** After one more erasure has subtracted {@code rows}. */
     public Remainder after(String further, Digest rows) {
-        return plus(new Remainder(Set.of(further), Map.of(further, rows), true, List.of()));
+        return plus(new Remainder(Set.of(further), Map.of(further, rows), true, List.of(), true));
     }
 
     /** That of the rows of both. */
     public Remainder plus(Remainder other) {
         Map<Set<String>, Digest> parts = parts();
         other.parts().forEach((by, rows) -> parts.merge(by, rows, Digest::plus));
-        return ofParts(Sets.union(erasures, other.erasures), parts, uniqueKeys && other.uniqueKeys)
+        return ofParts(
+                        Sets.union(erasures, other.erasures),
+                        parts,
+                        uniqueKeys && other.uniqueKeys,
+                        listed && other.listed)
                 .forgetting(Sets.union(unknown(), other.unknown()));
-    }
-
-    /** That of the rows which are not the other's. */
-    public Remainder minus(Remainder other) {
-        return plus(
-                ofParts(other.erasures, Maps.transformValues(other.parts(), Digest.EMPTY::minus), other.uniqueKeys));
     }
 
     /** How many of the {@link #parts} have been found whole, and without other rows. */
@@ -131,14 +137,19 @@ public record Remainder(
     }
 
     /**
-     * Lets a further erasure keep the rows that it selects too. That is done for each part whose rows are all in the archive
-     * and have no other beside them, since a sum with a negative row would let a top-up pass without that row.
+     * Lets a further erasure keep the rows that it selects too. That is done only for a part of which no late row was found, since a sum
+     * with a negative row would let a top-up pass without that row. Finding the whole part shows that.
      *
      * @param pending by the keys of {@link #parts}
+     * @param allOwed whether the lists show that no part has a late row
      * @param overlapping those of the {@code redactions} whose rows the further erasure may change again
      */
     public Remainder sharing(
-            String further, Map<Set<String>, Pending> pending, Set<String> redactions, Set<String> overlapping) {
+            String further,
+            Map<Set<String>, Pending> pending,
+            boolean allOwed,
+            Set<String> redactions,
+            Set<String> overlapping) {
         Map<Set<String>, Digest> before = new HashMap<>();
         Map<Set<String>, Digest> after = new HashMap<>();
         Map<Set<String>, Digest> parts = parts();
@@ -150,29 +161,22 @@ public record Remainder(
             Digest own = found.after.minus(within(after, by));
             before.put(by, stored);
             after.put(by, own);
-            if (!stored.equals(rows)) {
+            if (!allOwed && !stored.equals(rows)) {
                 changed.add(by);
-            } else if (!own.equals(rows)) {
-                parts.merge(by, own.minus(rows), Digest::plus);
-                parts.merge(Sets.union(by, Set.of(further)), rows.minus(own), Digest::plus);
+            } else if (!own.equals(stored)) {
+                parts.merge(by, own.minus(stored), Digest::plus);
+                parts.merge(Sets.union(by, Set.of(further)), stored.minus(own), Digest::plus);
             }
             if (changed.stream().anyMatch(by::containsAll)) {
                 unknown.addAll(Sets.intersection(by, by.size() == 1 ? overlapping : redactions));
             }
         });
-        return ofParts(erasures, parts, uniqueKeys).forgetting(unknown);
-    }
-
-    /** After a deletion that selects every row of its erasures has subtracted {@code rows}. Null unless their parts are known. */
-    public @Nullable Remainder coveredBy(String deletion, Digest rows) {
-        Map<Set<String>, Digest> parts = untouchedBy(erasures).parts();
-        parts().forEach((by, part) -> parts.put(Sets.union(by, Set.of(deletion)), part));
-        return unknown().isEmpty() ? ofParts(erasures, parts, uniqueKeys).after(deletion, rows) : null;
+        return ofParts(erasures, parts, uniqueKeys, listed).forgetting(unknown);
     }
 
     /** The same, but a withdrawal of any of these erasures drops it. */
     public Remainder forgetting(Set<String> some) {
-        return ofParts(erasures, Maps.filterKeys(parts(), by -> Collections.disjoint(by, some)), uniqueKeys);
+        return ofParts(erasures, Maps.filterKeys(parts(), by -> Collections.disjoint(by, some)), uniqueKeys, listed);
     }
 
     Remainder closing(String erasure) {
@@ -183,7 +187,7 @@ public record Remainder(
     Remainder withdrawing(String erasure) {
         Map<Set<String>, Digest> parts = new HashMap<>();
         parts().forEach((by, rows) -> parts.merge(Sets.difference(by, Set.of(erasure)), rows, Digest::plus));
-        return ofParts(Sets.difference(erasures, Set.of(erasure)), parts, uniqueKeys);
+        return ofParts(Sets.difference(erasures, Set.of(erasure)), parts, uniqueKeys, listed);
     }
 
     private Set<String> unknown() {
@@ -194,7 +198,8 @@ public record Remainder(
         return Maps.filterKeys(parts, some::containsAll).values().stream().reduce(Digest.EMPTY, Digest::plus);
     }
 
-    private static Remainder ofParts(Set<String> erasures, Map<Set<String>, Digest> parts, boolean uniqueKeys) {
+    private static Remainder ofParts(
+            Set<String> erasures, Map<Set<String>, Digest> parts, boolean uniqueKeys, boolean listed) {
         Map<String, Digest> taken = new HashMap<>();
         List<Shared> shared = new ArrayList<>();
         parts.forEach((by, rows) -> {
@@ -204,6 +209,6 @@ public record Remainder(
                 shared.add(new Shared(by, rows));
             }
         });
-        return new Remainder(erasures, taken, uniqueKeys, shared);
+        return new Remainder(erasures, taken, uniqueKeys, shared, listed);
     }
 }

@@ -58,11 +58,7 @@ public final class RestoreRule {
                 ledger.dropStaleRemainders(shard);
             }
         }
-        Set<String> overtaken = Sets.union(ledger.overtaken, bundle.overtaken);
-        Custody joined = ledger.rest()
-                .union(bundle.rest())
-                .pruned()
-                .replacingErasures(each -> overtaken.contains(each.id()) ? each.overtaken() : each);
+        Custody joined = ledger.rest().union(bundle.rest()).pruned();
         forked.removeIf(shard -> joined.open(shard).isEmpty());
         // An older bundle may have brought the same releases without their signatures.
         List<Release> signed = bundled.shelvedReleases().stream()
@@ -134,12 +130,6 @@ public final class RestoreRule {
         } else if (!ledger.mayTakeBack(shard)) {
             bundle.follow(ledger, shard);
         }
-        // The other side's remainders still have their rows, so no digest shows that those are gone.
-        for (Side side : List.of(ledger, bundle)) {
-            side.further.stream()
-                    .filter(id -> concerns(side.custody, id, shard))
-                    .forEach(side.overtaken::add);
-        }
     }
 
     /** A generation of the bundle's ledger names another verdict here, which a withdrawal must not spare. */
@@ -210,7 +200,6 @@ public final class RestoreRule {
         /** The ids of the erasures that are withdrawn here, and which the other side has closed instead. */
         private final Set<String> undone;
 
-        private final Set<String> overtaken = new HashSet<>();
         private final Set<String> dropped = new HashSet<>();
         private final Set<String> outdated;
         private final Map<String, Home> homes = new HashMap<>();

@@ -63,7 +63,7 @@ public record TopUpRule(Custody custody, Terms terms, String hashKey) {
     public List<Provable> bases(int shard, Digest archive, Digest later, OpenErasures erasures, SelectedSums pending) {
         SelectedSums.Change change = pending.changeOf(shard);
         List<Provable> remainders = bases(shard, archive.minus(change.taken()), later).stream()
-                .filter(base -> erasures.allow(base, change.by(), pending.lost()))
+                .filter(base -> erasures.allow(base, change.by()))
                 .toList();
         return remainders.isEmpty() ? bases(shard, archive, later) : remainders;
     }
@@ -85,7 +85,7 @@ public record TopUpRule(Custody custody, Terms terms, String hashKey) {
                                         > base.count())));
     }
 
-    /** Whether these are just the rows that closed erasures have taken from one of the shard's records. */
+    /** Whether these are just the rows that closed erasures without a list have taken from one of the shard's records. */
     public boolean wereErased(int shard, Digest later) {
         return later.count() > 0
                 && custody.lineage(custody.open(shard)).stream()
@@ -93,6 +93,7 @@ public record TopUpRule(Custody custody, Terms terms, String hashKey) {
                         .anyMatch(record -> custody.heirsOf(record).stream()
                                 .anyMatch(left -> Remainder.isFinal(left)
                                         && !wasAccepted(left)
+                                        && !Remainder.of(left).listed()
                                         && left.digest().plus(later).equals(record.digest())));
     }
 

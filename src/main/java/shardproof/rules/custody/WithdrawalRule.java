@@ -51,6 +51,19 @@ public record WithdrawalRule(List<Custody> custodies) {
                                         .orElse(" has closed, so it cannot be withdrawn"));
             }
         }
+        for (String id : ids) {
+            List<Integer> shards = custodies.stream()
+                    .flatMap(custody -> builtUpon(custody, id))
+                    .map(Obligation::shard)
+                    .toList();
+            if (!shards.isEmpty()) {
+                return new Refusal(
+                        Code.OBLIGATION_RELEASED,
+                        "a later verdict has passed the gate without comparing the rows of the erasure " + id
+                                + ", so nothing says what a withdrawal would owe. Put those rows back, run "
+                                + ActAdvice.retire(id) + ", and then " + ActAdvice.accept(shards));
+            }
+        }
         List<String> all = withTwins(ids).stream().filter(this::isOpen).toList();
         return ids.containsAll(all)
                 ? null
@@ -67,6 +80,23 @@ public record WithdrawalRule(List<Custody> custodies) {
                 .map(id -> "The erasure " + id + " has closed, and may have freed the same rows for good."
                         + " To have them owed again, put them back and accept their shards with erase --gone.")
                 .toList();
+    }
+
+    /** The obligations that hold an earlier one only as the erasure leaves it, or that have rows which it has kept from being compared. */
+    private static Stream<Obligation> builtUpon(Custody custody, String erasure) {
+        if (custody.erasure(erasure) == null) {
+            return Stream.empty();
+        }
+        Custody after = custody.withdrawing(erasure);
+        return custody.open().stream()
+                .filter(owed -> (new SurplusRule(custody).hasUncomparedRows(owed)
+                                && OpenErasures.of(custody).precedes(owed, erasure))
+                        || custody.open(owed.shard()).stream()
+                                .anyMatch(earlier -> holds(custody, owed, earlier) && !holds(after, owed, earlier)));
+    }
+
+    private static boolean holds(Custody custody, Obligation later, Obligation earlier) {
+        return custody.lineage(earlier).stream().anyMatch(later::hasRowsOf);
     }
 
     private boolean isOpen(String erasure) {

@@ -53,6 +53,9 @@ record ErasureRunner(TaskContext context, TaskStores stores, InputReader reader)
     Result run(ErasureTask<?> any) throws IOException {
         return switch (any) {
             case ErasureTask.SumSelected task -> sum(task);
+            case ErasureTask.ListSelected task -> new ListRunner(context, stores, reader).run(task);
+            case ErasureTask.ListAccepted task -> new ListRunner(context, stores, reader).run(task);
+            case ErasureTask.StoreList task -> new ListRunner(context, stores, reader).run(task);
             case ErasureTask.SumTenants task -> sum(task);
             case ErasureTask.StoreTally task -> {
                 Tally tally = tally(task.addends());
@@ -69,11 +72,11 @@ record ErasureRunner(TaskContext context, TaskStores stores, InputReader reader)
 
     private SelectedSums sum(ErasureTask.SumSelected task) throws IOException {
         try (var rows = new SelectedRows(context, context.job, task.pick(), task.added())) {
-            List<Target> targets = Target.all(context, stores, task.scans(), null).stream()
-                    .filter(target -> target.scanned().entry().sha256() != null
-                            && context.inputOf(target.split()).roleOf(target.split()) instanceof FileRole.Data role
-                            && rows.admits(role))
+            var files = new ListRunner(context, stores, reader);
+            List<Target> targets = files.dataFiles(task.scans()).stream()
+                    .filter(file -> rows.admits(file, files.roleOf(file)))
                     .toList();
+            rows.load(targets);
             Predicate<StoredFile> picked = new ProofRunner(context, stores, reader)
                     .picked(
                             task.pick(),
@@ -88,10 +91,7 @@ record ErasureRunner(TaskContext context, TaskStores stores, InputReader reader)
                     try {
                         rows.add(open, role, picked.test(target.file()) ? keys : null);
                     } catch (FileFault fault) {
-                        // A file without compared rows may follow another schema.
-                        if (target.scanned().entry().rows() > 0 || !ReadingScanner.isOtherTable(fault)) {
-                            throw fault;
-                        }
+                        ListRunner.excuse(fault, target);
                     }
                 });
                 rows.stopCounting();

@@ -122,6 +122,7 @@ public record ProofRunner(TaskContext context, TaskStores stores, InputReader re
                         task.layout(),
                         task.pick().erasing(List.of()),
                         task.pick().erased())) {
+            erased.load(null);
             KeyShares.forEach(task.pick().keys(), context, stores, keys -> {
                 reader.forEachConfirmed(files, StoredFile::physical, witness, (file, fetched) -> {
                     Split split = requireNonNull(splits.get(file));

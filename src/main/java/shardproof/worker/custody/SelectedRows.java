@@ -1,28 +1,25 @@
 package shardproof.worker.custody;
 
-import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.format.FileFault;
 import shardproof.input.RowSource;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
-import shardproof.job.Selector;
 import shardproof.reconcile.Digest;
 import shardproof.scan.Eraser;
 import shardproof.scan.RowBatch;
@@ -31,6 +28,7 @@ import shardproof.task.ProofTask;
 import shardproof.task.SelectedSums;
 import shardproof.task.StoredSelector;
 import shardproof.worker.runtime.TaskContext;
+import shardproof.worker.scan.Target;
 import shardproof.worker.scan.TenantDigests;
 import shardproof.workstore.Scratch;
 
@@ -40,13 +38,14 @@ import shardproof.workstore.Scratch;
  */
 final class SelectedRows implements AutoCloseable {
     private final ReadingScanner scanner;
-    /** The ids of the pick's erasures, and from {@link #firstAdded} on those of the added ones. */
-    private final List<String> ids = new ArrayList<>();
+    /** The rules of the pick's erasures, and from {@link #firstAdded} on those of the added ones. */
+    private final ErasureRules erasures;
 
-    /** The places in {@link #ids} of those that count only the picked rows. */
+    /** The places of the rules that count only the picked rows. */
     private final Set<Integer> byRange = new HashSet<>();
 
-    private final Set<String> lost = new TreeSet<>();
+    private final Set<String> met = new TreeSet<>();
+    private final Set<String> exceeded = new TreeSet<>();
     private final int firstAdded;
     private final Eraser narrow;
     private final Eraser wide;
@@ -58,19 +57,33 @@ final class SelectedRows implements AutoCloseable {
 
     /** {@code layout} is the job that gives the files their roles. */
     SelectedRows(TaskContext context, Job layout, ProofTask.Pick pick, List<StoredSelector> added) throws IOException {
-        List<Selector> selectors = load(context, layout, pick.erased());
-        firstAdded = selectors.size();
-        selectors.addAll(load(context, layout, added));
+        erasures = new ErasureRules(context, layout);
+        erasures.add(pick.erased());
+        firstAdded = erasures.rules.size();
+        erasures.add(added);
+        IntStream.range(0, erasures.rules.size())
+                .filter(rule -> erasures.rules.get(rule).selector().byRange())
+                .forEach(byRange::add);
         Job table = pick.reading().table();
         scanner = new ReadingScanner(context, layout, pick.reading());
-        narrow = new Eraser(selectors, List.of(), scanner.options(FileRole.ARCHIVE), layout);
-        wide = new Eraser(selectors, table.columns(), scanner.options(FileRole.ARCHIVE), layout);
+        narrow = new Eraser(erasures.rules, List.of(), scanner.options(FileRole.ARCHIVE), layout);
+        wide = new Eraser(erasures.rules, table.columns(), scanner.options(FileRole.ARCHIVE), layout);
         tenants = new TenantDigests(table);
     }
 
     /** Whether the file's path allows it a selected row. */
     boolean admits(FileRole.Data role) {
         return narrow.admits(scanner.roleFor(narrow.columns(), role), firstAdded);
+    }
+
+    /** The same, if its scan has also found a shard with listed rows in it. */
+    boolean admits(Target file, FileRole.Data role) {
+        return erasures.mayPick(file, firstAdded) && admits(role);
+    }
+
+    /** See {@link ErasureRules#load}. */
+    void load(@Nullable List<Target> files) throws IOException {
+        erasures.load(files);
     }
 
     /** {@code picked} chooses the file's rows that are hashed. Without it, the selected rows are only counted. */
@@ -80,6 +93,9 @@ final class SelectedRows implements AutoCloseable {
                 open.apply(scanner.roleFor(narrow.columns(), role)), scanner.options(FileRole.ARCHIVE), firstAdded);
         for (Eraser.Fate fate : fates.elementSet()) {
             count(fate, counting ? fates.count(fate) : 0, false);
+            Set<String> sharing = idsOf(fate.selecting(), index -> !isAdded(index));
+            met.addAll(sharing);
+            exceeded.addAll(Sets.difference(Set.copyOf(erasures.ids.subList(0, firstAdded)), sharing));
             if (picked != null
                     && (fate.changing().stream().anyMatch(this::isAdded)
                             || !Collections.disjoint(fate.selecting(), byRange))) {
@@ -100,7 +116,7 @@ final class SelectedRows implements AutoCloseable {
     }
 
     SelectedSums result(Scratch scratch) throws IOException {
-        return new SelectedSums(changes, selected, left, lost, tenants.store(scratch));
+        return new SelectedSums(changes, selected, left, erasures.lost, met, exceeded, tenants.store(scratch));
     }
 
     @Override
@@ -108,6 +124,7 @@ final class SelectedRows implements AutoCloseable {
         scanner.close();
         narrow.close();
         wide.close();
+        erasures.close();
     }
 
     private void count(Eraser.Fate fate, long rows, boolean inRange) {
@@ -133,9 +150,7 @@ final class SelectedRows implements AutoCloseable {
             scanner.scan(wide.rows(source, fate, fate.selecting()), role, picked, batch -> add(batch, true, taken));
         }
         Set<String> by = idsOf(fate.changing(), index -> isAdded(index) && wide.deletes(index) == deleted);
-        Set<String> overlapping = idsOf(
-                ContiguousSet.closedOpen(0, firstAdded),
-                index -> before.contains(index) || wide.redactsItsOwnColumns(index));
+        Set<String> overlapping = idsOf(before, _ -> true);
         taken.forEach((shard, rows) -> changes.merge(
                 shard,
                 new SelectedSums.Change(
@@ -154,28 +169,11 @@ final class SelectedRows implements AutoCloseable {
         }
     }
 
-    private List<Selector> load(TaskContext context, Job layout, List<StoredSelector> stored) throws IOException {
-        List<Selector> selectors = new ArrayList<>();
-        for (StoredSelector each : stored) {
-            Optional<Selector> selector = each.read(context::scratchOf);
-            if (selector.isEmpty()) {
-                lost.add(each.erasure());
-            } else if (selector.get().appliesTo(layout)) {
-                if (selector.get().byRange()) {
-                    byRange.add(ids.size());
-                }
-                selectors.add(selector.get());
-                ids.add(each.erasure());
-            }
-        }
-        return selectors;
-    }
-
     private boolean isAdded(int index) {
         return index >= firstAdded;
     }
 
     private Set<String> idsOf(Set<Integer> indexes, Predicate<Integer> wanted) {
-        return indexes.stream().filter(wanted).map(ids::get).collect(Collectors.toSet());
+        return indexes.stream().filter(wanted).map(erasures.ids::get).collect(Collectors.toSet());
     }
 }

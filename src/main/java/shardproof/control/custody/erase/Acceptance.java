@@ -255,7 +255,7 @@ final class Acceptance {
                 .thenCompose(noted -> proofs.search(owing))
                 .thenCompose(found -> rows.pending()
                         .thenApply(pending -> {
-                            total.lost.addAll(pending.lost());
+                            total.requireLists(scanned, shards, pending);
                             return pending;
                         })
                         .thenCompose(pending -> take.apply(
@@ -271,7 +271,7 @@ final class Acceptance {
     private void conclude(List<Heir> records, Collection<ArchiveProofs.Found> found) {
         total.outdated.addAll(OutdatingRule.byAcceptance(custody, records));
         total.reduce(custody, records, _ -> true);
-        records.forEach(record -> total.refuseOvertaking(scanned, custody, record));
+
         total.counts.add(
                 new SelectedCount.Part(job.job(), job.home(null), job.job().range(), accepted.missingRows()));
         found.stream()

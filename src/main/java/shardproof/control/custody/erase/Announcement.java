@@ -1,6 +1,6 @@
 package shardproof.control.custody.erase;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import java.util.Comparator;
@@ -9,8 +9,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import shardproof.common.Refusal;
 import shardproof.control.custody.proof.ErasedRows;
 import shardproof.control.custody.proof.ScannedArchive;
 import shardproof.control.runtime.Futures;
@@ -24,32 +22,47 @@ import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.Obligation;
-import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.Remainder;
+import shardproof.task.ErasedList;
 import shardproof.task.SelectedSums;
 import shardproof.task.StoredSelector;
 
-/** Subtracts the rows that are about to be erased from the records that one job's scans can find. */
-record Announcement(ScannedArchive scanned, Selector selector, StoredSelector stored, Subtraction total) {
-    /** Counts the selected rows as the scanning job reads them, and holds the selector against those of the open erasures. */
+/** Lists the rows that are about to be erased, and subtracts them from the records that one job's scans can find.
+ *
+ * @param key that of the list
+ */
+record Announcement(ScannedArchive scanned, Selector selector, StoredSelector stored, String key, Subtraction total) {
+    /** Counts the selected rows as the scanning job reads them, and holds them against the lists of the open erasures. */
     CompletableFuture<?> examine() {
-        total.covered.clear();
+
         Job job = scanned.job().job();
-        return scanned.search()
-                .selectedAnew(stored)
-                .thenCompose(selected -> {
-                    scanned.sides()
-                            .failures()
-                            .requireNoneLost(
-                                    selected.lost().contains(stored.erasure()) ? List.of(stored.sha256()) : List.of());
-                    total.counts.add(partOf(selected.selected()));
-                    if (!selected.left().isEmpty()) {
-                        total.left.add(partOf(selected.left()));
-                        total.sharers.add(job.name());
-                    }
-                    return scanned.search().pending();
-                })
-                .thenCompose(pending -> Futures.each(scanned.open().all(), open -> holdAgainst(open, pending)));
+        return scanned.search().selectedAnew(stored).thenCompose(selected -> {
+            scanned.sides()
+                    .failures()
+                    .requireNoneLost(
+                            selected.lost().contains(stored.erasure())
+                                    ? List.of(requireNonNull(stored.sha256()))
+                                    : List.of());
+            total.counts.add(partOf(selected.selected()));
+            if (!selected.left().isEmpty()) {
+                total.left.add(partOf(selected.left()));
+                total.sharers.add(job.name());
+            }
+            total.exceeded.addAll(selected.exceeded());
+            return scanned.search()
+                    .pending()
+                    .thenCompose(pending ->
+                            Futures.each(scanned.open().all(), open -> holdAgainst(open, selected, pending)));
+        });
+    }
+
+    /** Adds the selected rows of this archive to the list, unless the erasure will not be recorded. */
+    CompletableFuture<Void> list() {
+        return !total.isToBeRecorded() || (total.left.isEmpty() && total.obligations.isEmpty())
+                ? Futures.done()
+                : new RowLists(scanned)
+                        .of(stored, key)
+                        .thenAccept(own -> total.list = total.list == null ? own : total.list.plus(own));
     }
 
     /** For the obligations of a job that names this archive, or a part of it. */
@@ -97,62 +110,30 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                 byErasure.getOrDefault(stored.erasure(), 0L));
     }
 
-    private CompletableFuture<Void> holdAgainst(Erasure open, SelectedSums pending) {
+    private CompletableFuture<Void> holdAgainst(Erasure open, SelectedSums selected, SelectedSums pending) {
         Job job = scanned.job().job();
-        Selector own = selector.in(job);
-
+        // One with nothing left is open in a dry run only because that closes none.
+        if (selected.met().contains(open.id())
+                && (open.redacts() || !selector.selection().set().isEmpty())
+                && (!total.dryRun || pending.left().containsKey(open.id()))) {
+            total.clashing.add(open.id());
+        }
+        ErasedList list = open.selector().list();
         return scanned.session()
-                .offLoop(() -> new ErasureLog(scanned.session())
-                        .read(open)
-                        .map(other -> new Relation(
-                                other.appliesTo(job) && selectAlike(own, other.in(job)),
-                                ErasureRule.mayOverlap(own, other.in(job)),
-                                other.appliesTo(job) && ErasureRule.covers(own, other.in(job)),
-                                ErasureRule.clash(own, open.id(), other.in(job)))))
-                .thenCompose(found -> {
-                    if (found.isEmpty()) {
-                        return noteLost(open);
-                    }
-                    Relation relation = found.get();
-                    if (relation.covers()) {
-                        total.covered.add(open.id());
-                    }
-                    if (relation.overlaps() && !open.redacts()) {
-                        total.overlapping.add(open.id());
-                    }
-                    if (relation.same()
+                .offLoop(() -> list != null
+                        && selector.selection().fingerprint(list.key()).equals(open.request()))
+                .thenAccept(alike -> {
+                    if (alike
                             && job.name().equals(selector.named().getFirst())
                             && scanned.open().custody().erasure(open.id()) != null) {
-                        total.repeated = open.id();
+                        total.alike = open.id();
+                        total.exceeded.addAll(pending.lost());
                     }
-                    // One with nothing left is open only because a dry run closes none, or a loss keeps it so.
-                    if (relation.clash() != null && pending.left().containsKey(open.id()) && !relation.same()) {
-                        total.refusals.add(relation.clash());
-                    }
-                    return Futures.done();
+
+                    total.requireLists(
+                            scanned, alike ? job.shards() : selected.changes().keySet(), pending);
                 });
     }
-
-    private CompletableFuture<Void> noteLost(Erasure open) {
-        total.lost.add(open.id());
-        return scanned.session().offLoop(selector.selection()::checkByte).thenAccept(check -> {
-            if (check.equals(open.checkByte())) {
-                total.again.add(open.id());
-            }
-        });
-    }
-
-    private static boolean selectAlike(Selector one, Selector other) {
-        return one.selection().isSameAs(other.selection())
-                && one.columns().equals(other.columns())
-                && one.settings().equals(other.settings());
-    }
-
-    private record Relation(
-            boolean same,
-            boolean overlaps,
-            boolean covers,
-            @Nullable Refusal clash) {}
 
     /** Looks for the {@code sought} obligations, and refuses if one that is {@code expected} here is not found. */
     private CompletableFuture<Void> subtract(
@@ -163,18 +144,13 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                 .filter(owed -> !total.found.contains(owed.id()))
                 .toList();
         return rows.find(open)
-                .thenCompose(found -> evenIfAnnouncedAgain(
-                                custody,
-                                found.unproved().stream().filter(expected).toList())
-                        .thenAccept(this::refuse)
-                        .thenCompose(refused -> Futures.each(
-                                total.overlapping.isEmpty() ? List.<ErasedRows.Picked>of() : found.records(),
-                                each -> rows.mayHaveBegun(each).thenAccept(total.begun::addAll)))
-                        .thenCompose(judged -> rows.subtract(found.records(), stored, total.covered))
-                        .thenAccept(changed -> {
-                            Job job = scanned.job().job();
-                            total.owed.add(
-                                    new SelectedCount.Part(job, scanned.job().home(null), job.range(), changed));
+                .thenCompose(found -> rows.subtract(found.records(), stored)
+                        .thenCompose(made -> rows.pending())
+                        .thenAccept(pending -> {
+                            List<Obligation> missing =
+                                    found.unproved().stream().filter(expected).toList();
+                            total.requireLists(scanned, Lists.transform(missing, Obligation::shard), pending);
+                            refuse(missing);
                             open.forEach(owed -> total.found.add(owed.id()));
                             found.unproved().forEach(owed -> total.found.remove(owed.id()));
                             if (found.hasRows()) {
@@ -185,30 +161,11 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                         custody,
                         Lists.transform(rows.made(), ErasedRows.Made::remainder),
                         heir -> Remainder.of(heir).erasures().contains(stored.erasure())))
-                .thenRun(() -> rows.made().stream()
-                        .filter(made -> total.again.isEmpty()
-                                && Remainder.of(made.remainder()).erasures().contains(stored.erasure()))
-                        .forEach(made -> total.refuseOvertaking(scanned, custody, made.parent())))
                 .thenCompose(done -> total.isToBeRecorded()
                         ? new Tallies(scanned)
                                 .ofRemainders(custody, rows.made())
                                 .thenAccept(total.tallies::putAll)
                         : Futures.done());
-    }
-
-    /** Those that stay unproved if this selector stands in for a lost one, whose rows may be half gone. */
-    private CompletableFuture<List<Obligation>> evenIfAnnouncedAgain(Custody custody, List<Obligation> unproved) {
-        JobState job = scanned.job();
-        var again = Erasure.announced(stored, job.job().name(), job.home(null), selector.selection(), false);
-        var erasures = new OpenErasures(
-                Stream.concat(scanned.open().all().stream(), Stream.of(again)).toList(), custody);
-        return scanned.search()
-                .pending()
-                .thenCompose(pending -> unproved.isEmpty() || pending.lost().isEmpty()
-                        ? completedFuture(unproved)
-                        : new ErasedRows(scanned.sides(), scanned.archive(), erasures)
-                                .find(unproved)
-                                .thenApply(ErasedRows.Found::unproved));
     }
 
     private void refuse(List<Obligation> unproved) {

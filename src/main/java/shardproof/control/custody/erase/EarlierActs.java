@@ -2,6 +2,7 @@ package shardproof.control.custody.erase;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -45,6 +46,21 @@ public record EarlierActs(Environment environment, Ledger ledger) {
                         .findFirst()
                         .map(act -> new Reply.Acted(null, null, act, key.sign(act.statement())))
                         .or(() -> Optional.of(ANSWERED).filter(_ -> ledger.knowsAct(id))));
+    }
+
+    /** An acceptance that finds nothing to accept may repeat one whose answer was lost. */
+    List<String> warningsOf(ActRecord acceptance) {
+        return Streams.findLast(ledger.state(acceptance.job()).custody().acts().stream()
+                        .filter(each -> acceptance.obligations().isEmpty()
+                                && each.type() == Act.Type.ERASE
+                                && each.reason().equals(acceptance.reason()))
+                        .map(Statements::record)
+                        .filter(each -> !each.unproved().isEmpty()))
+                .map(earlier -> "The act " + earlier.id() + " of " + earlier.at()
+                        + " has accepted a loss for the same reason, and the source may still hold the lost rows."
+                        + " Delete nothing more from an earlier list or script.")
+                .stream()
+                .toList();
     }
 
     static CompletableFuture<List<DoubtfulAct>> doubtful(Session session, Custody custody) {

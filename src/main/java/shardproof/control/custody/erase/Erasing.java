@@ -51,6 +51,7 @@ import shardproof.rules.custody.ActRule;
 import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.MoveRule;
+import shardproof.task.ErasedList;
 import shardproof.task.Result;
 import shardproof.task.StoredSelector;
 
@@ -131,7 +132,7 @@ public record Erasing(
         }
         var log = new ErasureLog(turns.session(request.job().name()));
         var total = new Subtraction(request.dryRun());
-        String folder = ForgottenSelectors.newFolder(environment);
+        String folder = ErasureLog.newFolder(environment);
         ErasureJobs jobs = request.gone() ? null : ErasureJobs.of(ledger, request, environment.randomId());
         Refusal refusal = refusalOf(request, jobs);
         if (refusal != null) {
@@ -139,13 +140,12 @@ public record Erasing(
         }
         total.jobs.addAll(jobs == null ? List.of(request.job().name()) : jobs.names());
         CompletableFuture<Optional<Reply.Acted>> answer = (jobs == null
-                        ? accept(caller, request, total).thenCompose(done -> record(caller, request, id, null, total))
-                        : announce(caller, jobs, id, folder, total)
-                                .thenCompose(stored -> record(caller, request, id, stored, total)))
+                        ? accept(caller, request, total)
+                        : announce(caller, jobs, id, folder, total))
+                .thenCompose(done -> record(caller, request, id, total))
                 .exceptionally(Erasing::answerTo);
-        // An entry of unknown fate may yet open the erasure, so its selector is left to the next leader.
-        return answer.handle((_, failure) -> failure != null && total.submitted)
-                .thenCompose(unknown -> unknown ? Futures.done() : sweep(log, folder))
+        return answer.handle((_, _) -> true)
+                .thenCompose(ended -> sweep(log, folder))
                 .thenCompose(swept -> answer)
                 .thenCompose(acted -> acted.map(CompletableFuture::completedFuture)
                         .orElseGet(() -> {
@@ -154,7 +154,7 @@ public record Erasing(
                         }));
     }
 
-    /** Completes after the first try. Nothing else knows that no erasure will open with this selector, so it keeps trying. */
+    /** Deletes the selected values. It completes after the first try, but keeps trying. */
     private CompletableFuture<Void> sweep(ErasureLog log, String folder) {
         return log.sweep(folder).thenRun(() -> {
             if (ledger.unswept().containsKey(folder)) {
@@ -198,13 +198,16 @@ public record Erasing(
         Selection selection = request.selection();
         return look(request.job().name(), caller, !request.dryRun(), (scanned, look) -> {
             total.fence = scanned.fence();
-            return Acceptance.of(scanned, total).thenCompose(acceptance -> {
+            List<String> tenants = selection == null ? List.of() : Lists.transform(selection.lines(), List::getFirst);
+            CompletableFuture<?> relisted = request.dryRun()
+                    ? Futures.done()
+                    : new RowLists(scanned).accepting(request.shards(), tenants).thenAccept(total.relisted::addAll);
+            return relisted.thenCompose(done -> Acceptance.of(scanned, total)).thenCompose(acceptance -> {
                 if (selection == null) {
                     return acceptance
                             .ofShards(request.shards())
                             .thenCompose(taken -> look.confirm(scanned, acceptance::areShardsBorneOutBy));
                 }
-                List<String> tenants = Lists.transform(selection.lines(), List::getFirst);
                 return acceptance
                         .ofTenants(tenants)
                         .thenCompose(taken ->
@@ -213,23 +216,26 @@ public record Erasing(
         });
     }
 
-    private CompletableFuture<StoredSelector> announce(
+    private CompletableFuture<Void> announce(
             Caller caller, ErasureJobs named, String id, String folder, Subtraction total) {
         List<String> jobs = named.names();
         Session session = turns.session(jobs.getFirst());
         Selector selector = named.selector();
+        String key = session.state().context().hashKey();
         // Closing an erasure moves the fence, so all jobs do that before any subtracts.
         return Futures.inTurn(
                         total.dryRun || jobs.size() == 1 ? List.of() : jobs,
                         job -> ledger.hasOpenErasures()
                                 ? ifUnreadable(look(job, caller, true, (_, _) -> Futures.done()), Futures::done)
                                 : Futures.done())
-                .thenCompose(tidied -> new ErasureLog(session).stage(id, folder, selector))
+                .thenCompose(
+                        tidied -> session.offLoop(() -> selector.selection().fingerprint(key)))
+                .thenAccept(fingerprint -> total.request = fingerprint)
+                .thenCompose(hashed -> new ErasureLog(session).stage(id, folder, selector))
                 .thenCompose(stored -> subtract(named, caller, !total.dryRun && jobs.size() == 1, scanned -> {
-                            total.fence = Math.min(total.fence, scanned.fence());
-                            return new Announcement(scanned, selector, stored, total);
-                        })
-                        .thenApply(done -> stored));
+                    total.fence = Math.min(total.fence, scanned.fence());
+                    return new Announcement(scanned, selector, stored, key, total);
+                }));
     }
 
     /** The first job also reads for the obligations of a job that cannot read their common files. */
@@ -243,7 +249,8 @@ public record Erasing(
                 return each.examine()
                         .thenCompose(examined -> each.subtractOwn(ledger.state(name)))
                         .thenCompose(done -> each.subtractGuests())
-                        .thenCompose(done -> look.confirm(scanned, each::isBorneOutBy));
+                        .thenCompose(done -> look.confirm(scanned, each::isBorneOutBy))
+                        .thenCompose(done -> each.list());
             };
             CompletableFuture<Void> own = look(name, caller, upkeep, step);
             return name.equals(first) || !jobs.firstReadsFor(job)
@@ -259,9 +266,9 @@ public record Erasing(
 
     /** Empty if the jobs or their obligations have changed meanwhile, or a repeat of the request has been recorded. */
     private CompletableFuture<Optional<Reply.Acted>> record(
-            Caller caller, Request.Erase request, String id, @Nullable StoredSelector stored, Subtraction total) {
+            Caller caller, Request.Erase request, String id, Subtraction total) {
         if (ledger.knowsAct(id)
-                || (stored != null
+                || (!request.gone()
                         && !ErasureJobs.of(ledger, request, "").names().equals(total.jobs))) {
             return completedFuture(Optional.empty());
         }
@@ -279,6 +286,9 @@ public record Erasing(
         if (ledger.answerTo(id) != null) {
             return completedFuture(Optional.of(EarlierActs.ANSWERED));
         }
+        total.clashing.stream()
+                .filter(open -> !request.dryRun() || !open.equals(total.repeated()))
+                .forEach(open -> total.refusals.add(ErasureRule.sharingRedactedRows(open)));
         if (!total.refusals.isEmpty()) {
             return completedFuture(Optional.of(Reply.Acted.refused(total.refusals.getFirst())));
         }
@@ -299,30 +309,25 @@ public record Erasing(
         }
         caller.requireWaiting();
         total.submitted = true;
-        var repeats = new Repeats(ledger, Statements.record(act));
-        List<String> warnings = request.gone() ? repeats.warningsOfAcceptance() : List.of();
+        List<String> warnings =
+                request.gone() ? new EarlierActs(environment, ledger).warningsOf(Statements.record(act)) : List.of();
+        ErasedList list = total.list;
         var command = new ErasureCommand.Subtract(
                 total.fence,
                 act,
-                stored == null
-                                || (total.left.isEmpty()
-                                        && total.obligations.isEmpty()
-                                        && total.waitsFor().isEmpty())
+                list == null
                         ? null
                         : Erasure.announced(
-                                        stored,
-                                        job,
-                                        session.state().home(null),
-                                        requireNonNull(request.selection()),
-                                        total.hasUnowedRows())
-                                .waitingFor(total.waitsFor())
-                                .withTwins(repeats.twins(
-                                        total, !request.selection().set().isEmpty())),
+                                StoredSelector.ofList(id, list),
+                                job,
+                                session.state().home(null),
+                                !requireNonNull(request.selection()).set().isEmpty(),
+                                total.request),
                 List.copyOf(Sets.union(Set.of(job), total.sharers)),
                 total.remainders,
                 total.outdated,
-                total.again,
-                total.obligations.isEmpty() ? Set.of() : total.lost,
+                Set.of(),
+                total.relisted,
                 stamp);
         var evidence = new EvidenceRemoval(environment, ledger, session.log, session.state());
         return new ErasureLog(session)
@@ -330,7 +335,7 @@ public record Erasing(
                 .thenCompose(recorded -> recorded
                         ? evidence.note()
                                 .thenCompose(noted -> new ActShelf(session).tidy())
-                                .thenCompose(tidied -> new ForgottenSelectors(session).deleteAll())
+                                .thenCompose(tidied -> new ErasureLog(session).sweepForgotten())
                                 // A repeat of the request may have come first, and then this entry has changed nothing.
                                 .thenApply(tidied -> Optional.of(Statements.sign(
                                                 Statements.signingKey(ledger),
@@ -367,7 +372,7 @@ public record Erasing(
 
     /** The act of an open erasure that has the same selection. A twin of it would outlive its withdrawal. */
     private @Nullable Act repeatedBy(Subtraction total) {
-        String id = total.repeated;
+        String id = total.repeated();
         return id == null || total.dryRun || !ErasureRule.isOpenForAll(id, ledger.custodies())
                 ? null
                 : ledger.findAct(id);

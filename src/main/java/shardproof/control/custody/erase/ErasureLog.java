@@ -3,10 +3,7 @@ package shardproof.control.custody.erase;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import java.io.IOException;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,19 +28,28 @@ import shardproof.ledger.Outcome;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.Obligation;
+import shardproof.store.PathRange;
 import shardproof.store.Store;
 import shardproof.task.StoredSelector;
 import shardproof.workstore.Scratch;
 
-/** Commits the commands about erasures, and keeps their selectors in scratch for as long as the ledger needs them. */
+/** Commits the commands about erasures, and keeps a selection in scratch while {@code erase} runs. */
 record ErasureLog(Session session) {
-    /** Stores a selector. Any later leader deletes it, unless an erasure has opened with it. */
+    /** Begins the id of each selection's folder, so that a listing finds those of which the ledger does not know. */
+    private static final String FOLDER_MARK = "5e1ec7025e1ec702";
+
+    static String newFolder(Environment environment) {
+        return FOLDER_MARK + environment.randomId().substring(FOLDER_MARK.length());
+    }
+
+    /** Stores a selection. Any later leader deletes it. */
     CompletableFuture<StoredSelector> stage(String erasure, String folder, Selector selector) {
         return append(new ErasureCommand.StageSelector(folder))
                 .thenCompose(staged -> session.offLoop(() -> new StoredSelector(
                         erasure,
                         folder,
-                        scratch(folder).putWhole(Json.bytes(selector)).sha256())));
+                        scratch(folder).putWhole(Json.bytes(selector)).sha256(),
+                        null)));
     }
 
     /** Empty if it is lost. It reaches the work store. */
@@ -78,22 +84,14 @@ record ErasureLog(Session session) {
                     new TreeSet<>(Maps.filterValues(finished, is -> is).keySet());
             copiesOf(_ -> true).filter(each -> !each.finished()).forEach(each -> closing.remove(each.id()));
             copiesOf(_ -> true).filter(this::awaitsRestore).forEach(each -> closing.remove(each.id()));
-            Set<String> staying = new HashSet<>();
-            // Each job lists its erasures oldest first, so one that waits comes after those that it waits for.
-            copiesOf(_ -> true).forEach(each -> {
-                if (!closing.contains(each.id()) || !Collections.disjoint(each.waitsFor(), staying)) {
-                    staying.add(each.id());
-                }
-            });
-            return close(List.copyOf(Sets.difference(closing, staying)));
+            return close(List.copyOf(closing));
         });
     }
 
-    /** Whether one of its jobs has not come back with it in a restore. A repeat of the erasure names the jobs anew. */
+    /** Whether one of its jobs has not come back with it in a restore.  */
     private boolean awaitsRestore(Erasure erasure) {
         Act act = session.ledger.findAct(erasure.id());
         return act != null
-                && erasure.checkByte() != null
                 && Statements.record(act).jobs().stream().anyMatch(name -> switch (session.ledger.find(name)) {
                     case null -> !session.ledger.wasRemoved(name);
                     case JobState job ->
@@ -112,15 +110,50 @@ record ErasureLog(Session session) {
     }
 
     private CompletableFuture<Void> close(List<String> erasures) {
-        List<String> folders = session.ledger.custodies().stream()
-                .flatMap(custody -> custody.erasures().stream())
-                .filter(erasure -> erasures.contains(erasure.id()))
-                .map(erasure -> erasure.selector().folder())
-                .toList();
-        return folders.isEmpty()
+        List<Erasure> open =
+                open().filter(erasure -> erasures.contains(erasure.id())).toList();
+        return open.isEmpty()
                 ? Futures.done()
                 : append(new ErasureCommand.CloseErasures(erasures, List.of()))
-                        .thenCompose(closed -> Futures.inTurn(folders, this::sweep));
+                        .thenCompose(closed -> Futures.inTurn(
+                                open.stream()
+                                        .flatMap(each -> Stream.ofNullable(
+                                                each.selector().folder()))
+                                        .toList(),
+                                this::sweep));
+    }
+
+    private Stream<Erasure> open() {
+        return session.ledger.custodies().stream().flatMap(custody -> custody.erasures().stream());
+    }
+
+    /** Deletes the selections that a ledger has forgotten, as in a recovery. Whatever goes wrong is left to the next call. */
+    CompletableFuture<?> sweepForgotten() {
+        String scratch =
+                Scratch.folder(session.environment.workFolder(), FOLDER_MARK).replace(FOLDER_MARK + "/", "");
+        return session.offLoop(() -> {
+                    Set<String> folders = new TreeSet<>();
+                    session.environment
+                            .store()
+                            .listing()
+                            .visit(scratch, new PathRange(scratch + FOLDER_MARK, scratch + FOLDER_MARK + "g"), file -> {
+                                folders.add(
+                                        file.path().substring(scratch.length()).replaceFirst("/.*", ""));
+                                return true;
+                            });
+                    return List.copyOf(folders);
+                })
+                .thenCompose(folders -> Futures.inTurn(
+                        folders,
+                        folder -> session.ledger.unswept().containsKey(folder)
+                                        || open().anyMatch(each ->
+                                                folder.equals(each.selector().folder()))
+                                ? Futures.done()
+                                // Only a leader can append, so one that has been deposed deletes none of its
+                                // successor's.
+                                : append(new ErasureCommand.StageSelector(folder))
+                                        .thenCompose(staged -> sweep(folder))))
+                .handle((_, _) -> true);
     }
 
     /** Deletes a selector, unless an open erasure has it. One that cannot be deleted now is left to the next leader. */

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
@@ -54,16 +53,13 @@ public final class ErasureUpkeep {
         var look = new ArchiveLook(session, detector, housekeeping, caller);
         JobState job = session.state();
         List<Provable> topUps = TopUpTallies.uncounted(job);
-        CompletableFuture<?> upkeep = job.temporary() || (topUps.isEmpty() && !session.ledger.hasOpenErasures())
+        return job.temporary() || (topUps.isEmpty() && !session.ledger.hasOpenErasures())
                 ? Futures.done()
                 : TaskFailures.succeeds(look.scan(listing, List.of(FileRole.ARCHIVE))
                         .thenCompose(scanned -> scanned.watch(TopUpTallies.count(scanned, topUps)
                                 .thenCompose(counted ->
                                         topUps.isEmpty() ? completedFuture(scanned) : scanned.withAllErasures())
                                 .thenCompose(now -> new ErasureUpkeep(now, look).run()))));
-        return job.restored() && !job.temporary()
-                ? upkeep.thenCompose(done -> new ForgottenSelectors(session).deleteOverdue())
-                : upkeep;
     }
 
     CompletableFuture<Void> run() {
@@ -72,11 +68,15 @@ public final class ErasureUpkeep {
         }
         var log = new ErasureLog(scanned.session());
         return find().thenCompose(found -> rows.pending()
-                .thenCompose(pending -> record(rows.made(), log)
-                        .thenCompose(recorded -> new MissingTallies(scanned).count(found, pending))
-                        .thenCompose(counted -> confirmed(finished(found, pending)))
-                        .thenCompose(finished -> Futures.each(seenWhole(found), job -> note(job, found, finished))
-                                .thenCompose(notes -> log.finish(notes, finished)))));
+                        .thenCompose(pending -> record(rows.made(), log)
+                                .thenCompose(recorded -> new MissingTallies(scanned).count(found, pending))
+                                .thenCompose(counted -> confirmed(finished(found, pending)))
+                                .thenCompose(
+                                        finished -> Futures.each(seenWhole(found), job -> note(job, found, finished))
+                                                .thenCompose(notes -> log.finish(notes, finished)))))
+                .thenCompose(done -> new RowLists(scanned).upgrade())
+                .thenCompose(done -> new RowLists(scanned).fold())
+                .thenRun(() -> {});
     }
 
     /** The job of their new home answers for the obligations that a release has moved. */
@@ -143,7 +143,7 @@ public final class ErasureUpkeep {
                 Lists.transform(made, ErasedRows.Made::remainder),
                 Set.of(),
                 Set.of(),
-                Set.of(),
+                List.of(),
                 scanned.session().environment.stamp(look.caller()));
         return new Tallies(scanned)
                 .ofRemainders(scanned.open().custody(), made)
@@ -173,49 +173,22 @@ public final class ErasureUpkeep {
                 .toList();
     }
 
-    /** The job that announced an erasure may have finished it, be forgotten, or be absent after the restore of another's bundle. */
-    private boolean answersFor(Erasure erasure) {
-        JobState announcer = scanned.session().ledger.find(erasure.job());
-        return erasure.job().equals(scanned.job().job().name())
-                || announcer == null
-                || announcer.custody().erasures().stream()
-                        .noneMatch(each -> each.id().equals(erasure.id()) && !each.finished());
-    }
-
-    /** Selected rows that are missing together with others may only be unmounted. No digest would show that of rows which nobody owes. */
+    /** Listed rows that are missing together with others may only be unmounted. No digest would show that where nothing is owed. */
     private boolean isAllThere(Erasure erasure, ErasedRows.Found found) {
         ListingSnapshot listing = scanned.sides().listing();
         return found.unproved().isEmpty()
                 && !listing.refusals().containsKey(FileRole.ARCHIVE)
-                && !(erasure.needsSelector()
+                && !(scanned.open().custody().open().isEmpty()
                         && erasure.job().equals(scanned.job().job().name())
                         && listing.chunks().get(FileRole.ARCHIVE).isEmpty());
     }
 
-    /** Where the selector is lost, only the digests can show that the rows are gone. */
+    /** One whose list is lost stays open, since no digest shows the rows that nobody owed. */
     private boolean isDone(Erasure erasure, ErasedRows.Found found, SelectedSums pending) {
-        OpenErasures open = scanned.open();
         String id = erasure.id();
-
-        boolean gone = pending.lost().contains(id)
-                ? !erasure.needsSelector()
-                        && answersFor(erasure)
-                        && pending.left().isEmpty()
-                        && (erasure.checkByte() == null || showsEveryRow(open, found, id))
-                : !pending.left().containsKey(id);
-        boolean awaitsRows =
-                !found.unproved().isEmpty() && erasure.waitsFor().stream().anyMatch(open.custody()::hasWithdrawn);
-        return gone && !awaitsRows && lacksItsRows(open, found, id);
-    }
-
-    /** A pick of some files or keys may just have left the selected rows out, and a top-up may have them among its later rows. */
-    private static boolean showsEveryRow(OpenErasures open, ErasedRows.Found found, String id) {
-        return Multimaps.index(found.records(), each -> each.record().shard()).asMap().entrySet().stream()
-                .filter(shard -> open.concerns(id, shard.getKey()))
-                .allMatch(shard -> shard.getValue().stream()
-                        .anyMatch(each -> each.pick().takesAll()
-                                && open.isLeftBy(each.record(), id)
-                                && !open.hasGainedRowsSince(each.record(), id)));
+        return !pending.lost().contains(id)
+                && !pending.left().containsKey(id)
+                && lacksItsRows(scanned.open(), found, id);
     }
 
     /** Whether no record from before the erasure was found, and none is missing. */

@@ -1,7 +1,7 @@
 package shardproof.control.custody.erase;
 
-import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,16 +12,18 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.custody.proof.ScannedArchive;
+import shardproof.rules.custody.ClosedLists;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Obligation;
-import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.Proofs;
-import shardproof.rules.custody.Provable;
+import shardproof.task.ErasedList;
+import shardproof.task.SelectedSums;
 
 /** What one erasure takes from the obligations of all jobs, as it is gathered job by job. */
 final class Subtraction {
@@ -31,26 +33,25 @@ final class Subtraction {
     /** The ids of the records that an acceptance outdates. */
     final Set<String> outdated = new TreeSet<>();
 
-    /** The ids of the open erasures whose selectors are lost. */
-    final Set<String> lost = new TreeSet<>();
+    /** The lists from which an acceptance takes rows that are back. */
+    final List<ClosedLists.Replacement> relisted = new ArrayList<>();
 
-    /** The ids of the open erasures whose lost selectors this one replaces. */
-    final Set<String> again = new TreeSet<>();
+    /** See {@link Erasure#request}. */
+    String request = "";
 
-    /** The ids of the open deletions that may select one of its rows. */
-    final Set<String> overlapping = new TreeSet<>();
+    /** The rows that it has listed so far. */
+    @Nullable
+    ErasedList list;
 
-    /** The ids of the open redactions of which it deletes every row, in the job that is being examined. */
-    final Set<String> covered = new TreeSet<>();
+    /** The ids of the open erasures with which it shares a row that one of the two redacts. */
+    final Set<String> clashing = new TreeSet<>();
 
-    /** The ids of the open erasures in the shards from which selected rows have gone. */
-    final Set<String> begun = new TreeSet<>();
+    /** The ids of the open erasures that lack one of its rows. */
+    final Set<String> exceeded = new TreeSet<>();
 
     /** How many rows it has yet to change in the files of each job. */
     final List<SelectedCount.Part> left = new ArrayList<>();
 
-    /** How many owed rows of each job it changes. */
-    final List<SelectedCount.Part> owed = new ArrayList<>();
     /** The ids of the obligations that owe less. */
     final Set<String> obligations = new LinkedHashSet<>();
 
@@ -67,7 +68,7 @@ final class Subtraction {
 
     /** The id of an open erasure that has this very selection. */
     @Nullable
-    String repeated;
+    String alike;
 
     /** Those of the {@link #obligations} that may have lost rows, under {@code --gone}. */
     final Set<String> losing = new TreeSet<>();
@@ -88,7 +89,7 @@ final class Subtraction {
     }
 
     boolean isToBeRecorded() {
-        return !dryRun && refusals.isEmpty();
+        return !dryRun && refusals.isEmpty() && clashing.isEmpty();
     }
 
     /** Notes the open obligations for which one of these new remainders stands in. */
@@ -99,16 +100,21 @@ final class Subtraction {
         custody.open().stream().map(Obligation::id).filter(reduced::contains).forEach(obligations::add);
     }
 
-    /** Refuses to change rows from which an erasure without its selector has yet to take some, if that can be repeated and withdrawn. */
-    void refuseOvertaking(ScannedArchive scanned, Custody custody, Provable changed) {
-        OpenErasures open = OpenErasures.of(custody);
-        open.all().stream()
-                .filter(erasure -> erasure.checkByte() != null)
-                .map(Erasure::id)
-                .filter(id -> lost.contains(id) && open.concerns(id, changed.shard()) && !open.isLeftBy(changed, id))
-                .filter(id ->
-                        ErasureRule.isOpenForAll(id, scanned.session().ledger.custodies()))
-                .forEach(id -> refusals.add(ErasureRule.withoutValues(id)));
+    /** Refuses to change these shards while an open erasure in one of them lacks its list. */
+    void requireLists(ScannedArchive scanned, Collection<Integer> shards, SelectedSums pending) {
+        List<String> lost = shards.stream()
+                .flatMap(shard -> scanned.open().lostIn(scanned.job().job(), shard, pending.lost()).stream())
+                .distinct()
+                .toList();
+        if (!lost.isEmpty()) {
+            refusals.add(ErasureRule.withoutList(Code.ERASURE_OPEN, lost));
+        }
+    }
+
+    /** The id of the open erasure that has the same selection, and each of its rows. */
+    @Nullable
+    String repeated() {
+        return exceeded.stream().anyMatch(id -> id.equals(alike)) ? null : alike;
     }
 
     /** Names the rows of its remainders, without the late rows that are only admitted beside those. */
@@ -117,17 +123,5 @@ final class Subtraction {
                 .filter(heir -> heir.remainder() != null)
                 .map(Heir::rowsId)
                 .collect(Collectors.toSet());
-    }
-
-    /** See {@link Erasure#waitsFor}. */
-    Set<String> waitsFor() {
-        return Sets.intersection(overlapping, begun);
-    }
-
-    /** Whether it selects rows whose going no digest would show. */
-    boolean hasUnowedRows() {
-        // The owed rows are among those that are left, so exact counts that agree mean the same rows.
-        SelectedCount all = SelectedCount.of(left);
-        return !all.exact() || SelectedCount.of(owed).rows() < all.rows();
     }
 }

@@ -3,10 +3,12 @@ package shardproof.control.custody.proof;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.graph.Traverser;
 import java.util.Collection;
@@ -122,7 +124,7 @@ public final class ArchiveProofs {
                 });
     }
 
-    /** Whether a shard without a release has gained a row whose key an act has taken away. */
+    /** Whether a shard without a release has gained a row whose key an act without a list has taken away. */
     public CompletableFuture<Boolean> hasErasedKeys(int shard) {
         return custody.isReleased(shard) || !needsWhole(shard)
                 ? completedFuture(false)
@@ -177,9 +179,8 @@ public final class ArchiveProofs {
                                     known.sums()))
                             .thenCompose(read -> withReturnedRows(
                                     present.stream()
-                                            .filter(shard -> !custody.isReleased(shard)
-                                                    && needsWhole(shard)
-                                                    && wholeOf(shard, wholes, known) == null)
+                                            .filter(shard ->
+                                                    !custody.isReleased(shard) && wholeOf(shard, wholes, known) == null)
                                             .toList(),
                                     owed,
                                     known))
@@ -356,6 +357,19 @@ public final class ArchiveProofs {
 
     /** Whether these shards without a release have gained rows which an act has taken away. */
     private CompletableFuture<Map<Integer, OwedRows.Erased>> withReturnedRows(
+            List<Integer> shards, Prover owed, ScannedSums known) {
+        return new ListCheck(sides, archive, erasures)
+                .returns(shards)
+                .thenCombine(
+                        withUnlistedRows(
+                                shards.stream().filter(this::needsWhole).toList(), owed, known),
+                        (listed, others) -> Maps.transformEntries(
+                                listed,
+                                (shard, found) -> Comparators.max(
+                                        requireNonNull(found), others.getOrDefault(shard, OwedRows.Erased.GONE))));
+    }
+
+    private CompletableFuture<Map<Integer, OwedRows.Erased>> withUnlistedRows(
             List<Integer> shards, Prover owed, ScannedSums known) {
         var returned = new ReturnedRows(sides, archive, erasures);
         return returned.find(shards, readings::own, known)

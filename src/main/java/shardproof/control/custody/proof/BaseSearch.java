@@ -208,8 +208,7 @@ public final class BaseSearch {
                             && both.give(shard, requireNonNull(attempt.record().digest()))
                             && erasures.allow(
                                     attempt.record(),
-                                    both.erased().changeOf(shard).by(),
-                                    both.erased().lost());
+                                    both.erased().changeOf(shard).by());
                 });
     }
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,11 +20,10 @@ import shardproof.ledger.JobState;
 import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.SourceKeys;
+import shardproof.rules.TopUp;
 import shardproof.rules.custody.Custody;
-import shardproof.rules.custody.ErasedBase;
 import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.Heir;
-import shardproof.rules.custody.InheritedRemainders;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.ProofRule;
@@ -154,49 +152,21 @@ public final class ErasedRows {
                                 .toList()));
     }
 
-    /**
-     * Gives each record a remainder, if a new erasure changes any of its rows. They were picked without it. It completes with the
-     * number of changed rows, by each shard's record with the most.
-     *
-     * @param covered the open redactions of which it deletes every row
-     */
-    public CompletableFuture<Long> subtract(List<Picked> records, StoredSelector added, Set<String> covered) {
-        Map<Integer, Long> changed = new HashMap<>();
+    /** Gives each record a remainder, if a new erasure changes any of its rows. They were picked without it. */
+    public CompletableFuture<?> subtract(List<Picked> records, StoredSelector added) {
         return Futures.each(
-                        records,
-                        picked -> sums.after(
-                                        Remainder.of(picked.record()),
-                                        picked.record().shard(),
-                                        picked.pick(),
-                                        added)
-                                .thenCombine(sums.sum(picked.pick(), List.of(added)), (resting, selected) -> {
-                                    int shard = picked.record().shard();
-                                    changed.merge(
-                                            shard, selected.changeOf(shard).rows(), Math::max);
-                                    Remainder before = Remainder.of(picked.record());
-                                    SelectedSums.Change change = selected.changeOf(shard);
-                                    Remainder covering =
-                                            !change.by().isEmpty() && covered.containsAll(before.erasures())
-                                                    ? before.coveredBy(added.erasure(), change.taken())
-                                                    : null;
-                                    return remainderOf(
-                                            picked.record(), selected, requireNonNullElse(covering, resting), Set.of());
-                                }))
-                .thenApply(done ->
-                        changed.values().stream().mapToLong(Long::longValue).sum());
+                records,
+                picked -> sums.after(
+                                Remainder.of(picked.record()), picked.record().shard(), picked.pick(), added)
+                        .thenCombine(
+                                sums.sum(picked.pick(), List.of(added)),
+                                (resting, selected) -> remainderOf(picked.record(), selected, resting)));
     }
 
     /** All rows in a record's scope as they are now, under its own terms, with the open erasures applied. */
     public CompletableFuture<ProofSums> inScopeOf(Provable record) {
         var pick = new ProofTask.Pick(readings.own(record).getFirst(), null);
         return files.sum(pick, List.of(record)).thenCombine(sums.sum(pick, open.selectors()), ProofSums::less);
-    }
-
-    /** The erasures on which the record rests, unless the archive still has every row that they take from it. */
-    public CompletableFuture<Set<String>> mayHaveBegun(Picked found) {
-        Remainder resting = Remainder.of(found.record());
-        return sums.areAllThere(resting, found.record().shard(), found.pick())
-                .thenApply(unbegun -> unbegun ? Set.of() : resting.erasures());
     }
 
     /** What the open erasures take from the rows in a record's scope. */
@@ -221,7 +191,9 @@ public final class ErasedRows {
     /** A top-up with uncompared rows gets one, which lacks them. */
     private boolean mayHaveRemainder(Provable record) {
         var surplus = new SurplusRule(custody);
-        return surplus.admits(record) || (surplus.hasUncomparedRows(record) && ErasedBase.of(custody, record) != null);
+        return surplus.admits(record)
+                || (surplus.hasUncomparedRows(record)
+                        && custody.heirsOf(record).stream().allMatch(heir -> heir.remainder() == null));
     }
 
     /** Empty if the open erasures leave rows that nothing has compared, or other rows than they did before. */
@@ -230,31 +202,11 @@ public final class ErasedRows {
         if (!pick.erased().isEmpty()) {
             return completedFuture(Optional.of(new Picked(proof.by(), pick)));
         }
-        ErasedBase base = ErasedBase.of(custody, proof.by());
         return sums.sum(pick, open.selectors())
-                .thenCompose(selected -> (base == null || hasRowsOfAny(selected.lost(), base)
-                                ? catchUp(proof.by(), pick, selected)
-                                : catchUp(base, pick, selected))
-                        .thenApply(remainder -> {
-                            remainder
-                                    .filter(proof.by()::hasRowsOf)
-                                    .ifPresent(same -> inherit(proof.by(), same, selected.lost()));
-                            return remainder;
-                        }))
+                .thenCompose(selected -> new SurplusRule(custody).admits(proof.by())
+                        ? catchUp(proof.by(), pick, selected)
+                        : withoutUncomparedRows(proof.by(), pick, selected))
                 .thenApply(remainder -> remainder.map(found -> new Picked(found, pick.erasing(open.selectors()))));
-    }
-
-    /** Its base lacks their rows, but the later ones may be owed already. A remainder would pass those for erased. */
-    private boolean hasRowsOfAny(Set<String> lost, ErasedBase base) {
-        return Sets.intersection(lost, base.resting().erasures()).stream()
-                .anyMatch(erasure -> !open.isLeftBy(base.record(), erasure));
-    }
-
-    /** Lost selectors select nothing, so a verdict takes its remainders from the record that it holds. {@code same} has its rows. */
-    private void inherit(Provable verdict, Provable same, Set<String> lost) {
-        for (Heir heir : new InheritedRemainders(custody, lost).of(verdict, same)) {
-            made.putIfAbsent(List.of(heir.id()), new Made(heir, heir, SelectedSums.NONE.tenants()));
-        }
     }
 
     private CompletableFuture<Optional<Provable>> catchUp(Provable record, ProofTask.Pick pick, SelectedSums selected) {
@@ -266,50 +218,31 @@ public final class ErasedRows {
                 : sums.afterAll(Remainder.of(record), record.shard(), pick)
                         .thenApply(resting -> ErasureRule.contradicts(custody, record, rest, resting)
                                 ? Optional.empty()
-                                : Optional.of(remainderOf(record, selected, resting, Set.of())));
+                                : Optional.of(remainderOf(record, selected, resting)));
     }
 
-    /** A withdrawal is to add back what was taken from the base and from the later rows, whatever the archive held. */
-    private CompletableFuture<Optional<Provable>> catchUp(ErasedBase base, ProofTask.Pick pick, SelectedSums selected) {
-        Provable record = base.record();
+    /** The erasures must leave just what the top-up has compared, less the listed ones of its later rows. No withdrawal adds the others back. */
+    private CompletableFuture<Optional<Provable>> withoutUncomparedRows(
+            Provable record, ProofTask.Pick pick, SelectedSums selected) {
+        TopUp topUp = requireNonNull(TopUpRule.partsOf(record));
         SourceKeys keys = requireNonNull(record.basis()).keys();
-        // Nothing tells a whole export's later rows from those of its base.
-        CompletableFuture<Remainder> ofLaterRows = keys == null || TopUpRule.partsOf(record) == null
-                ? completedFuture(Remainder.NONE)
-                : sums.afterAll(
-                        Remainder.NONE,
-                        record.shard(),
-                        new ProofTask.Pick(pick.reading(), pick.only(), new ProofTask.Keys(keys, false), List.of()));
-        return ofLaterRows.thenCompose(later -> {
-            if (!base.compared().minus(restOf(record, selected)).equals(later.takenBy(later.erasures()))) {
-                return new SurplusRule(custody).admits(record)
-                        ? catchUp(record, pick, selected)
-                        : completedFuture(Optional.empty());
-            }
-            return (keys == null
-                            ? completedFuture(base.resting())
-                            : new RepeatedRows(files, sums, base, pick)
-                                    .leftOut(
-                                            keys,
-                                            later,
-                                            selected.changeOf(record.shard()).by()))
-                    .thenApply(own -> Optional.of(remainderOf(base.with(own), later, selected)));
-        });
+        CompletableFuture<SelectedSums> ofLaterRows = keys == null
+                ? completedFuture(SelectedSums.NONE)
+                : sums.sum(
+                        new ProofTask.Pick(pick.reading(), pick.only(), new ProofTask.Keys(keys, false), List.of()),
+                        open.selectors());
+        return ofLaterRows.thenCombine(
+                sums.afterAll(Remainder.of(record), record.shard(), pick),
+                (later, resting) -> topUp.base()
+                                .plus(topUp.later())
+                                .minus(later.changeOf(record.shard()).taken())
+                                .equals(restOf(record, selected))
+                        ? Optional.of(remainderOf(record, selected, resting.forgetting(resting.erasures())))
+                        : Optional.empty());
     }
 
-    private Provable remainderOf(ErasedBase base, Remainder later, SelectedSums selected) {
-        Provable record = base.record();
-        Optional<Heir> link = base.unerased();
-        link.ifPresent(heir -> made.putIfAbsent(List.of(heir.id()), new Made(heir, heir, SelectedSums.NONE.tenants())));
-        Remainder resting = base.resting()
-                .plus(later)
-                .plus(Remainder.untouchedBy(selected.changeOf(record.shard()).by()));
-        return remainderOf(
-                record, selected, resting, link.map(heir -> Set.of(heir.id())).orElse(Set.of()));
-    }
-
-    /** The record itself, if no erasure concerns it. Otherwise the remainder also stands in for the records {@code alsoOf}. */
-    private Provable remainderOf(Provable record, SelectedSums selected, Remainder resting, Set<String> alsoOf) {
+    /** The record itself, if no erasure concerns it.  */
+    private Provable remainderOf(Provable record, SelectedSums selected, Remainder resting) {
         if (selected.changeOf(record.shard()).by().isEmpty() && resting.equals(Remainder.of(record))) {
             return record;
         }
@@ -319,7 +252,7 @@ public final class ErasedRows {
                         restOf(record, selected),
                         record.home(),
                         resting)
-                .alsoOf(Sets.union(alsoOf, ErasureRule.twinsOf(custody, record)));
+                .alsoOf(ErasureRule.twinsOf(custody, record));
         return made.merge(
                         List.of(heir.rowsId(), heir.terms(), resting),
                         new Made(heir, record, selected.tenants()),

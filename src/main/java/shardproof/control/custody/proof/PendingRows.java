@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import shardproof.control.runtime.Futures;
-import shardproof.reconcile.Digest;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.Remainder;
 import shardproof.task.ProofTask;
@@ -34,7 +33,17 @@ final class PendingRows {
 
     /** What some erasures change in the picked rows, beyond those that the pick applies. */
     CompletableFuture<SelectedSums> sum(ProofTask.Pick pick, List<StoredSelector> added) {
-        return sums.computeIfAbsent(List.of(pick, added), _ -> files.sumSelected(pick, added));
+        return sums.computeIfAbsent(
+                List.of(pick, added),
+                _ -> files.sumSelected(pick, added)
+                        .thenCompose(found ->
+                                // A restore may bring a list back, so its loss is not remembered.
+                                found.lost().isEmpty()
+                                        ? completedFuture(found)
+                                        : files.sides()
+                                                .session()
+                                                .forgetObjects(found.lost())
+                                                .thenApply(forgotten -> found)));
     }
 
     /** What a shard's rows, picked as they are stored, rest on once all open erasures have been applied. */
@@ -64,19 +73,6 @@ final class PendingRows {
                                 : shared.after(added.erasure(), change.taken())));
     }
 
-    /** Whether every owed row that the erasures take is shown to be there still, by the pick or by one without late rows. */
-    CompletableFuture<Boolean> areAllThere(Remainder resting, int shard, ProofTask.Pick pick) {
-        Digest taken = resting.takenBy(resting.erasures());
-        CompletableFuture<Boolean> found = completedFuture(Digest.EMPTY.equals(taken));
-        for (ProofTask.Pick next : Iterables.concat(List.of(pick), withoutLateRows(shard, pick))) {
-            found = found.thenCompose(already -> already
-                    ? completedFuture(true)
-                    : change(shard, next.erasing(List.of()), open.selectors())
-                            .thenApply(left -> left.taken().equals(taken)));
-        }
-        return found;
-    }
-
     /** Whether the added erasure selects a row that an earlier one does. */
     private CompletableFuture<Boolean> overlaps(
             Remainder resting, int shard, ProofTask.Pick pick, StoredSelector added, SelectedSums.Change change) {
@@ -88,7 +84,10 @@ final class PendingRows {
     private CompletableFuture<Remainder> share(
             Remainder resting, int shard, ProofTask.Pick pick, StoredSelector added, SelectedSums.Change change) {
         CompletableFuture<Map<Set<String>, Remainder.Pending>> best = pending(resting, shard, pick, added);
-        for (ProofTask.Pick other : withoutLateRows(shard, pick)) {
+        boolean allOwed = resting.taken().keySet().stream()
+                .allMatch(
+                        id -> open.hasTakenAllListed(id, resting, pick.reading().table(), shard));
+        for (ProofTask.Pick other : allOwed ? List.<ProofTask.Pick>of() : withoutLateRows(shard, pick)) {
             best = best.thenCompose(found ->
                     resting.partsIn(found) == resting.parts().size()
                             ? completedFuture(found)
@@ -96,7 +95,7 @@ final class PendingRows {
                                     .thenApply(next -> resting.partsIn(next) > resting.partsIn(found) ? next : found));
         }
         return best.thenApply(
-                found -> resting.sharing(added.erasure(), found, open.redactions(), change.overlapping()));
+                found -> resting.sharing(added.erasure(), found, allOwed, open.redactions(), change.overlapping()));
     }
 
     /** A pick that gives a remainder may have late rows that an erasure hides. Those of the last few proofs may not. */

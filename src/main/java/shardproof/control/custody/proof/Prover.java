@@ -102,7 +102,7 @@ final class Prover {
         /** How many rows lie in a scope. No reading changes that number. */
         final Map<List<?>, Long> counts = new HashMap<>();
 
-        /** The ids of the erasures whose selectors a read has missed. */
+        /** The ids of the erasures whose lists a read has missed. */
         final Set<String> lost = new HashSet<>();
 
         @Nullable
@@ -150,7 +150,7 @@ final class Prover {
         private boolean gives(ProofSums found, Provable record) {
             SelectedSums erased = found.erased();
             return digestsOf(record).anyMatch(wanted -> found.give(record.shard(), wanted))
-                    && erasures.allow(record, erased.changeOf(record.shard()).by(), erased.lost());
+                    && erasures.allow(record, erased.changeOf(record.shard()).by());
         }
 
         private boolean mayGive(Attempt attempt) {
@@ -196,7 +196,7 @@ final class Prover {
         return this;
     }
 
-    /** Also finds a remainder beside all rows of an erasure whose selector is lost. Nothing can be subtracted from such a pick. */
+    /** Also finds a remainder beside all rows of an erasure whose list is lost. Nothing can be subtracted from such a pick. */
     Prover allowingUnbegun() {
         allowsUnbegun = true;
         return this;

@@ -24,7 +24,10 @@ import shardproof.rules.custody.Remainder;
 import shardproof.rules.custody.SurplusRule;
 import shardproof.task.ProofTask;
 
-/** Looks for erased rows that are back, in shards that may hold other rows than the owed ones, so that no single digest shows it. */
+/**
+ * Looks for rows that an acceptance has given up and that are back, in shards that may hold other rows than the owed ones. Those rows were
+ * gone before anything could list them. It also serves the erasures from before ledger format 12, and {@link ListCheck} all others.
+ */
 final class ReturnedRows {
     private final ScannedFiles files;
     private final OpenErasures erasures;
@@ -138,7 +141,7 @@ final class ReturnedRows {
 
     private List<Provable> erasedFrom(List<Obligation> owed) {
         List<Provable> lineage = custody.lineage(owed);
-        return lineage.stream().noneMatch(record -> record.remainder() != null)
+        return !Remainder.hasUnlistedRows(lineage)
                 ? List.of()
                 : Stream.concat(
                                 lineage.stream().filter(surplus::hasErasedRows),

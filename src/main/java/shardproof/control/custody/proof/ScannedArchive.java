@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import shardproof.common.Code;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.ListingSnapshot;
@@ -17,6 +18,7 @@ import shardproof.ledger.JobState;
 import shardproof.reconcile.Digest;
 import shardproof.rules.Judge;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
@@ -55,7 +57,9 @@ public record ScannedArchive(ScanStage sides, ScanStage.Archive archive, OpenEra
                         return completedFuture(List.of());
                     }
                     ErasedRows rows = scanned.search(scanned.open.custody().plus(added));
-                    return scanned.watch(rows.find(added))
+                    return scanned.watch(rows.pending()
+                                    .thenAccept(pending -> scanned.requireLists(added, pending))
+                                    .thenCompose(listed -> rows.find(added)))
                             .thenApply(found -> Lists.transform(rows.made(), ErasedRows.Made::remainder));
                 });
     }
@@ -106,6 +110,18 @@ public record ScannedArchive(ScanStage sides, ScanStage.Archive archive, OpenEra
         return sides.compare(shard, ScanStage.Source.NONE, archive)
                 .thenApply(
                         found -> found.archive().minus(pending.changeOf(shard).taken()));
+    }
+
+    /** Rows that pass the gate for the first time would stay owed, if a lost list has them. */
+    private void requireLists(List<Obligation> added, SelectedSums pending) {
+        List<String> lost = added.stream()
+                .filter(each -> open.custody().open(each.shard()).stream().noneMatch(each::hasRowsOf))
+                .flatMap(each -> open.lostIn(job().job(), each.shard(), pending.lost()).stream())
+                .distinct()
+                .toList();
+        if (!lost.isEmpty()) {
+            throw TaskFailedException.finding(ErasureRule.withoutList(Code.UNACCOUNTED, lost));
+        }
     }
 
     private static <T> CompletableFuture<T> forgettingLosses(ScanStage sides, CompletableFuture<T> step) {

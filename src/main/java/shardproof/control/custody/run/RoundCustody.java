@@ -34,7 +34,9 @@ final class RoundCustody implements RoundHooks {
     @Override
     public CompletableFuture<?> separateLaterRows(
             Map<Integer, CompletableFuture<ShardComparison>> compared, List<Integer> judged) {
-        return new TopUpStage(sides, stage).apply(compared, judged);
+        return new TopUpStage(sides, stage)
+                .apply(compared, judged)
+                .thenCompose(done -> new ListStage(sides, stage).apply(compared, judged));
     }
 
     @Override

@@ -1,0 +1,76 @@
+package shardproof.task;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.ImmutableSortedSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Json;
+import shardproof.job.Selector;
+
+/** The stored table of contents of an {@link ErasedList}. It holds no value that a row has had. */
+public record ListIndex(List<Section> sections) {
+    /**
+     * The entries that were hashed from one set of columns.
+     *
+     * @param shape has no lines. Its selection names the columns that identify a row, and those that a redaction sets.
+     * @param key those of the identifying columns that are a job's key
+     * @param tenant the one that is its shard column
+     * @param placing see {@link ErasedList#placingOf}
+     * @param accepted entries that count no more, since their rows came back and were accepted
+     */
+    public record Section(
+            Selector shape, List<String> key, String tenant, String placing, List<Piece> pieces, List<Piece> accepted) {
+        public Section with(List<Piece> otherPieces, List<Piece> otherAccepted) {
+            return new Section(shape, key, tenant, placing, otherPieces, otherAccepted);
+        }
+
+        public Section withoutPieces() {
+            return with(List.of(), List.of());
+        }
+    }
+
+    /**
+     * An object in the evidence with sorted entries of {@link #ENTRY_BYTES} each. A deleted row has one, and a redacted row up to two.
+     *
+     * @param rows by shard, how many rows are to change
+     * @param tenants short keyed hashes of the rows' tenants; null if they are many
+     */
+    public record Piece(
+            String name,
+            int entries,
+            Map<Integer, Long> rows,
+            @Nullable Set<Integer> tenants) {
+        public static final int ENTRY_BYTES = 16;
+
+        public Piece {
+            rows = ImmutableSortedMap.copyOf(rows);
+            tenants = tenants == null ? null : ImmutableSortedSet.copyOf(tenants);
+        }
+    }
+
+    /** One index for all these sections. Those that differ only in their pieces become one. */
+    public static ListIndex of(List<Section> sections) {
+        Map<Section, List<Piece>> alike = new LinkedHashMap<>();
+        for (Section section : sections) {
+            alike.computeIfAbsent(section.with(List.of(), section.accepted), _ -> new ArrayList<>())
+                    .addAll(section.pieces);
+        }
+        return new ListIndex(alike.entrySet().stream()
+                .map(each ->
+                        each.getKey().with(each.getValue().stream().distinct().toList(), each.getKey().accepted))
+                .toList());
+    }
+
+    public static ListIndex parse(byte[] stored) {
+        return Json.parse(stored, ListIndex.class);
+    }
+
+    public Stream<Piece> pieces() {
+        return sections.stream().flatMap(each -> Stream.concat(each.pieces.stream(), each.accepted.stream()));
+    }
+}
