@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
 import shardproof.job.Job;
@@ -291,20 +292,29 @@ public final class Summary {
         sink.accept(FileRecord.block(records));
     }
 
-    /** Hands over the stored shards, with tables that are folded until together they take {@code tableBytes} at most. */
-    public void write(long tableBytes, Sink sink) throws IOException {
+    /**
+     * Hands over the stored shards, with tables that are folded until together they take {@code tableBytes} at most.
+     *
+     * @return a checksum of the digests and key sums, which unlike the stored bytes depends on the rows alone
+     */
+    public long write(long tableBytes, Sink sink) throws IOException {
         int bits = tableBits;
         while (bits > DifferenceTable.LEAST_BITS && tableBytes(bits) > tableBytes) {
             bits--;
         }
         DigestTable range = digests;
+        long checksum = 0;
         for (int number = 0; number < shards.length; number++) {
             if (number % DigestOverflow.RANGE_SHARDS == 0) {
                 range = digests.inRange(number / DigestOverflow.RANGE_SHARDS);
             }
             Shard shard = shards[number];
             if (shard != null) {
-                Packer out = new Packer().sized(range.stored(number)).word(shard.keySum);
+                ByteBuffer cells = range.stored(number);
+                var crc = new CRC32C();
+                crc.update(cells.duplicate());
+                checksum += crc.getValue() + shard.keySum;
+                Packer out = new Packer().sized(cells).word(shard.keySum);
                 shard.table.write(bits, out);
                 FileRecord.writeList(List.copyOf(shard.misplaced), out, key -> key.write(out));
                 FileRecord.writeList(shard.pages, out, out::sized);
@@ -315,6 +325,7 @@ public final class Summary {
         if (spare != null) {
             spare.write(sink);
         }
+        return checksum;
     }
 
     public Digest digestOf(int shard) {

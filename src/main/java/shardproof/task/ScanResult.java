@@ -32,6 +32,7 @@ public sealed interface ScanResult extends Result {
      * @param nullRows those of the {@code outsideRows} that have NULL in the range's column
      * @param unmappedRows the rows that belong to no shard, where the job ignores such rows
      * @param extents null if no later scan may skip files by this one
+     * @param checksum the same for any two scans that have computed the same digests and keys
      */
     @JsonTypeName("scanned")
     record Scanned(
@@ -49,10 +50,11 @@ public sealed interface ScanResult extends Result {
             @Nullable TenantSums tenants,
             @JsonInclude(NON_DEFAULT) long nullRows,
             @Nullable UnmappedRows unmappedRows,
-            @Nullable ExtentStamp extents)
+            @Nullable ExtentStamp extents,
+ @JsonInclude(NON_DEFAULT) long checksum)
             implements ScanOutcome {
         public Scanned(Chunk chunk, Digest files, int dataFiles, long rows, String page, Ref summary, List<Ref> index) {
-            this(chunk, files, dataFiles, rows, 0, page, summary, index, List.of(), null, null, null, 0, null, null);
+            this(chunk, files, dataFiles, rows, 0, page, summary, index, List.of(), null, null, null, 0, null, null, 0);
         }
 
         @Override

@@ -61,6 +61,7 @@ public final class Session {
     public final ScratchLeases leases = new ScratchLeases(alarms);
     public final TaskCache tasks;
     public final ScanCache scans;
+    public final Disputes disputes = new Disputes(this);
     public final JobPlaces places;
     public final ManifestSample manifests = new ManifestSample(this);
     public final NodeInspections inspections = new NodeInspections(this::run);

@@ -19,6 +19,7 @@ import shardproof.task.CompareResult;
 import shardproof.task.Report;
 import shardproof.task.Result;
 import shardproof.task.ScanResult;
+import shardproof.task.ScanTask;
 import shardproof.task.ServerLoad;
 import shardproof.task.Task;
 
@@ -81,7 +82,7 @@ public final class TaskCache {
         }
         CompletableFuture<Result> result = underWay.get(id);
         if (result == null) {
-            result = counted(task, schedule(id, owner, task, WorkerChoice.any()))
+            result = counted(task, start(id, owner, task))
                     .whenComplete((value, failure) -> {
                         underWay.remove(id);
                         if (failure == null) {
@@ -93,6 +94,15 @@ public final class TaskCache {
             }
         }
         return result;
+    }
+
+    private CompletableFuture<Result> start(String id, int owner, Task<?> task) {
+        return task instanceof ScanTask.Scan scan
+                ? session.disputes.scan(
+                        scan,
+                        choice -> schedule(id, owner, task, choice),
+                        choice -> schedule(session.environment.randomId(), owner, task, choice))
+                : schedule(id, owner, task, WorkerChoice.any());
     }
 
     /** Like {@link Session#run(Task)}, with a say in which worker runs it. */
@@ -141,6 +151,7 @@ public final class TaskCache {
 
     public void beginRun() {
         used.clear();
+        session.disputes.clear();
     }
 
     /** The tasks whose results were asked for in this run. */

@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Streams;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -155,7 +158,8 @@ public record DrillDown(Session session, TaskFailures failures, ScanStage.Scans 
             int owner, ScanStage.Scans scans, String leadsId, Supplier<CompletableFuture<Ref>> leads) {
         Side side = Side.of(owner);
         int cap = session.job.offenderCap();
-        return failures.all(scans.batches(jobBytes).stream()
+        List<ScanStage.Scans> batches = scans.batches(jobBytes);
+        return failures.all(batches.stream()
                         .map(batch -> session.scans.watchSecondRead(
                                 owner,
                                 session.run(
@@ -167,6 +171,9 @@ public record DrillDown(Session session, TaskFailures failures, ScanStage.Scans 
                                                         side, batch.stored(), batch.bytes(), ref)))))
                         .toList())
                 .thenApply(extracted -> {
+                    if (side == Side.ARCHIVE) {
+                        Streams.forEachPair(batches.stream(), extracted.stream(), this::noteDrilled);
+                    }
                     ListMultimap<Integer, Written> byShard =
                             MultimapBuilder.treeKeys().arrayListValues().build();
                     extracted.stream().flatMap(each -> each.runs().stream()).forEach(run -> {
@@ -175,6 +182,11 @@ public record DrillDown(Session session, TaskFailures failures, ScanStage.Scans 
                     });
                     return byShard;
                 });
+    }
+
+    private void noteDrilled(ScanStage.Scans batch, CompareResult.Extracted found) {
+        Set<Integer> shards = found.runs().stream().flatMap(run -> run.bytes().keySet().stream()).collect(Collectors.toSet());
+        batch.all().forEach(scan -> session.disputes.noteDrilled(scan.chunk(), shards));
     }
 
     private CompletableFuture<Progress> decode(Progress progress, List<Written> tables) {

@@ -56,6 +56,8 @@ public final class ChunkScan {
     private final KeyIndex index;
     private final SkippedFiles skipped;
 
+    private record StoredSummary(Ref ref, long checksum) {}
+
     private ChunkScan(TaskContext context, TaskStores stores, ScanTask.Scan task, SpillDirectory own, Draft runs) {
         this.context = context;
         this.stores = stores;
@@ -146,6 +148,7 @@ public final class ChunkScan {
         long unmapped = archive && context.job.ignoresUnmapped()
                 ? leftOut.stream().mapToLong(LeftOutRows::unmappedRows).sum()
                 : 0;
+        StoredSummary stored = storeSummary(all);
         return new ScanResult.Scanned(
                 task.chunk(),
                 context.listingDigest.of(entries.stream().map(FileEntry::file).toList()),
@@ -153,7 +156,7 @@ public final class ChunkScan {
                 entries.stream().mapToLong(FileEntry::rows).sum(),
                 entries.stream().mapToLong(FileEntry::outside).sum(),
                 ScanPages.put(context.job, stores, archive, entries),
-                storeSummary(all),
+                stored.ref(),
                 index.finish(),
                 ScanFaults.deferred(all, context.job.shardCount()),
                 otherContent,
@@ -161,7 +164,7 @@ public final class ChunkScan {
                 tenants == null ? null : tenants.store(stores.scratch()),
                 leftOut.stream().mapToLong(LeftOutRows::nullRows).sum(),
                 unmapped == 0 ? null : new ScanResult.UnmappedRows(unmapped, requireNonNull(context.job.mapSha256())),
-                skipped.stamp());
+                skipped.stamp(), stored.checksum());
     }
 
     /** Whether a second read needs more of the splits than their manifest page has. */
@@ -171,11 +174,11 @@ public final class ChunkScan {
                 : Stores.isDatabase(task.chunk().span().first());
     }
 
-    private Ref storeSummary(List<ScannedFile> all) throws IOException {
+    private StoredSummary storeSummary(List<ScannedFile> all) throws IOException {
         try (Draft draft = context.newDraft(stores.scratch())) {
             summary.writeFiles(all.stream().map(ScannedFile::record).toList(), draft::add);
-            summary.write(Math.max(TABLE_BYTES, summary.rows()), draft::add);
-            return draft.store();
+            long checksum = summary.write(Math.max(TABLE_BYTES, summary.rows()), draft::add);
+            return new StoredSummary(draft.store(), checksum);
         }
     }
 

@@ -1,0 +1,169 @@
+package shardproof.control.tasks;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.JobLog;
+import shardproof.control.schedule.WorkerChoice;
+import shardproof.job.FileRole;
+import shardproof.ledger.KeptResult;
+import shardproof.ledger.TaskCommand;
+import shardproof.task.Chunk;
+import shardproof.task.CompareResult;
+import shardproof.task.ManifestResult;
+import shardproof.task.Result;
+import shardproof.task.ScanResult;
+import shardproof.task.ScanTask;
+
+/**
+ * Has a shard's work done again when its results contradict each other, which only a worker's error can cause. A scan
+ * that is done again goes to another worker. If the two disagree, a third decides, and the outvoted worker is set aside.
+ *
+ * <p>No verdict rests on a vote: the new results face the same checks as the old. So all this is soft state of one run.
+ */
+public final class Disputes {
+    /** A shard's first dispute redoes its source and the archive's scans that a drill-down has met. Its second redoes all. */
+    private static final int MOST_DISPUTES = 2;
+
+    private final Session session;
+
+    /** Who has scanned each chunk, unless the scan has inherited the work of others. */
+    private final Map<Chunk, String> scannedBy = new HashMap<>();
+
+    /** The shards of which a drill-down has found rows in each of the archive's chunks. */
+    private final Map<Chunk, BitSet> drilled = new HashMap<>();
+
+    /** What the forgotten scans had found. */
+    private final Map<Chunk, Vote> disputed = new HashMap<>();
+
+    private final Map<Integer, Integer> countByShard = new HashMap<>();
+    private final BitSet raised = new BitSet();
+
+    /** The worker is null if this leader does not know it. */
+    private record Vote(@Nullable String worker, long checksum) {}
+
+    Disputes(Session session) {
+        this.session = session;
+    }
+
+    void clear() {
+        scannedBy.clear();
+        drilled.clear();
+        disputed.clear();
+        countByShard.clear();
+        raised.clear();
+    }
+
+    public void noteDrilled(Chunk archive, Collection<Integer> shards) {
+        shards.forEach(shard -> drilled.computeIfAbsent(archive, _ -> new BitSet()).set(shard));
+    }
+
+    /** Returns false if the shard's work has been redone often enough in this run, so that its refusal should stand. */
+    public boolean raise(int shard) {
+        boolean redo = countByShard.merge(shard, 1, Integer::sum) <= MOST_DISPUTES;
+        raised.set(shard, redo);
+        return redo;
+    }
+
+    /** Drops the results that the raised disputes put in doubt, once the round that used them has ended. */
+    public CompletableFuture<Void> forgetResults() {
+        if (raised.isEmpty()) {
+            return Futures.done();
+        }
+        JobLog.phase(session.job, "results contradict each other, and are computed again for the shards " + raised);
+        return session.settle().thenCompose(settled -> {
+            boolean wholeArchive = raised.stream().anyMatch(shard -> countByShard.getOrDefault(shard, 0) > 1);
+            List<String> ids = new ArrayList<>();
+            session.ledger.results(session.job.name()).forEach((id, kept) -> {
+                if (isInDoubt(kept, wholeArchive)) {
+                    ids.add(id);
+                    if (kept.result() instanceof ScanResult.Scanned scan && session.scans.isCurrent(id, scan)) {
+                        disputed.put(scan.chunk(), new Vote(scannedBy.get(scan.chunk()), scan.checksum()));
+                    }
+                }
+            });
+            raised.clear();
+            return session.commit(ids, part -> new TaskCommand.Forget(session.job.name(), part, List.of()));
+        });
+    }
+
+    private boolean isInDoubt(KeptResult kept, boolean wholeArchive) {
+        boolean archive = kept.owner() == FileRole.ARCHIVE;
+        if (!archive && (kept.owner() < 0 || !raised.get(kept.owner()))) {
+            return false;
+        }
+        if (kept.result() instanceof ScanResult.ScanOutcome outcome) {
+            BitSet shards = drilled.get(outcome.scan().chunk());
+            return !archive || wholeArchive || (shards != null && shards.intersects(raised));
+        }
+        return kept.result() instanceof CompareResult || kept.result() instanceof ManifestResult.Paged;
+    }
+
+    /** Runs a scan through {@code first}, and through {@code again} too if it contradicts a disputed one. */
+    CompletableFuture<Result> scan(
+            ScanTask.Scan task,
+            Function<WorkerChoice, CompletableFuture<Result>> first,
+            Function<WorkerChoice, CompletableFuture<Result>> again) {
+        List<Vote> votes = new ArrayList<>();
+        Vote earlier = disputed.remove(task.chunk());
+        if (earlier != null) {
+            votes.add(earlier);
+        }
+        return vote(task, votes, first).thenCompose(result -> {
+            if (votes.stream().map(Vote::checksum).distinct().count() < 2) {
+                return completedFuture(result);
+            }
+            return vote(task, votes, again).thenApply(last -> {
+                setAsideOutvoted(task.chunk(), votes);
+                // The first vote has led to the dispute, so the second is the better guess if the third sides with the first.
+                return votes.getLast().equals(votes.getFirst()) ? result : last;
+            });
+        });
+    }
+
+    private CompletableFuture<Result> vote(
+            ScanTask.Scan task, List<Vote> votes, Function<WorkerChoice, CompletableFuture<Result>> run) {
+        WorkerChoice choice = WorkerChoice.avoiding(voters(votes));
+        return run.apply(choice).thenApply(result -> {
+            if (result instanceof ScanResult.Scanned scan) {
+                String worker = task.base() == null ? choice.finisher() : null;
+                votes.add(new Vote(worker, scan.checksum()));
+                scannedBy.compute(task.chunk(), (_, _) -> worker);
+            }
+            return result;
+        });
+    }
+
+    /** It takes two workers to outvote one, since a faulty worker may repeat its error. */
+    private void setAsideOutvoted(Chunk chunk, List<Vote> votes) {
+        for (Vote vote : votes) {
+            List<Vote> others = votes.stream()
+                    .filter(other -> other.checksum() != vote.checksum())
+                    .toList();
+            if (vote.worker() != null
+                    && voters(others).size() > 1
+                    && others.getFirst().checksum() == others.getLast().checksum()) {
+                session.scheduler.outvote(
+                        session.job.name(),
+                        vote.worker(),
+                        "two other scans contradict its scan of the files from " + chunk.span().first());
+            }
+        }
+    }
+
+    private static Set<String> voters(List<Vote> votes) {
+        return votes.stream().map(Vote::worker).filter(Objects::nonNull).collect(Collectors.toSet());
+    }
+}
