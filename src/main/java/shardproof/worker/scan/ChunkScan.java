@@ -2,6 +2,8 @@ package shardproof.worker.scan;
 
 import static java.util.Objects.requireNonNull;
 
+import static com.google.common.base.Preconditions.checkState;
+import com.google.common.collect.Streams;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -148,6 +150,10 @@ public final class ChunkScan {
         long unmapped = archive && context.job.ignoresUnmapped()
                 ? leftOut.stream().mapToLong(LeftOutRows::unmappedRows).sum()
                 : 0;
+        String page = ScanPages.put(context.job, stores, archive, entries);
+        if (!archive && all.stream().anyMatch(file -> leavesRowsOut(file, file.entry()))) {
+            requireCounted(ScanPages.read(context.job, stores, page), all);
+        }
         StoredSummary stored = storeSummary(all);
         return new ScanResult.Scanned(
                 task.chunk(),
@@ -155,7 +161,7 @@ public final class ChunkScan {
                 (int) entries.stream().filter(entry -> entry.sha256() != null).count(),
                 entries.stream().mapToLong(FileEntry::rows).sum(),
                 entries.stream().mapToLong(FileEntry::outside).sum(),
-                ScanPages.put(context.job, stores, archive, entries),
+                page,
                 stored.ref(),
                 index.finish(),
                 ScanFaults.deferred(all, context.job.shardCount()),
@@ -165,6 +171,18 @@ public final class ChunkScan {
                 leftOut.stream().mapToLong(LeftOutRows::nullRows).sum(),
                 unmapped == 0 ? null : new ScanResult.UnmappedRows(unmapped, requireNonNull(context.job.mapSha256())),
                 skipped.stamp(), stored.checksum());
+    }
+
+    /** Goes by the range's own count of the rows that it has tested. */
+    private static boolean leavesRowsOut(ScannedFile file, FileEntry entry) {
+        LeftOutRows rows = file.record().leftOut();
+        return rows.extent() != null && rows.extent().rows() > entry.rows() + rows.unmappedRows();
+    }
+
+    /** A release goes by the page alone, and would print a file there whose count of uncompared rows had become 0. */
+    private static void requireCounted(List<FileEntry> page, List<ScannedFile> all) {
+        Streams.forEachPair(page.stream(), all.stream(), (entry, file) -> checkState(
+                !(entry.isCovered() && leavesRowsOut(file, entry)), "the manifest lacks the rows of %s that lie outside the range", entry.path()));
     }
 
     /** Whether a second read needs more of the splits than their manifest page has. */
