@@ -51,7 +51,7 @@ public sealed interface ScanResult extends Result {
             @JsonInclude(NON_DEFAULT) long nullRows,
             @Nullable UnmappedRows unmappedRows,
             @Nullable ExtentStamp extents,
- @JsonInclude(NON_DEFAULT) long checksum)
+            @JsonInclude(NON_DEFAULT) long checksum)
             implements ScanOutcome {
         public Scanned(Chunk chunk, Digest files, int dataFiles, long rows, String page, Ref summary, List<Ref> index) {
             this(chunk, files, dataFiles, rows, 0, page, summary, index, List.of(), null, null, null, 0, null, null, 0);

@@ -67,7 +67,8 @@ public final class Disputes {
     }
 
     public void noteDrilled(Chunk archive, Collection<Integer> shards) {
-        shards.forEach(shard -> drilled.computeIfAbsent(archive, _ -> new BitSet()).set(shard));
+        shards.forEach(
+                shard -> drilled.computeIfAbsent(archive, _ -> new BitSet()).set(shard));
     }
 
     /** Returns false if the shard's work has been redone often enough in this run, so that its refusal should stand. */
@@ -127,7 +128,8 @@ public final class Disputes {
             }
             return vote(task, votes, again).thenApply(last -> {
                 setAsideOutvoted(task.chunk(), votes);
-                // The first vote has led to the dispute, so the second is the better guess if the third sides with the first.
+                // The first vote has led to the dispute, so the second is the better guess if the third sides with the
+                // first.
                 return votes.getLast().equals(votes.getFirst()) ? result : last;
             });
         });
@@ -155,10 +157,10 @@ public final class Disputes {
             if (vote.worker() != null
                     && voters(others).size() > 1
                     && others.getFirst().checksum() == others.getLast().checksum()) {
-                session.scheduler.outvote(
-                        session.job.name(),
-                        vote.worker(),
-                        "two other scans contradict its scan of the files from " + chunk.span().first());
+                JobLog.phase(
+                        session.job,
+                        vote.worker() + " is outvoted: " + "two other scans contradict its scan of the files from "
+                                + chunk.span().first());
             }
         }
     }

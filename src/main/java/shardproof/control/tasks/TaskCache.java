@@ -82,13 +82,12 @@ public final class TaskCache {
         }
         CompletableFuture<Result> result = underWay.get(id);
         if (result == null) {
-            result = counted(task, start(id, owner, task))
-                    .whenComplete((value, failure) -> {
-                        underWay.remove(id);
-                        if (failure == null) {
-                            keep.accept(value);
-                        }
-                    });
+            result = counted(task, start(id, owner, task)).whenComplete((value, failure) -> {
+                underWay.remove(id);
+                if (failure == null) {
+                    keep.accept(value);
+                }
+            });
             if (!result.isDone()) {
                 underWay.put(id, result);
             }

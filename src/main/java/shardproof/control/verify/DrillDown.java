@@ -6,17 +6,17 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Streams;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
 import shardproof.control.runtime.Futures;
@@ -185,7 +185,9 @@ public record DrillDown(Session session, TaskFailures failures, ScanStage.Scans 
     }
 
     private void noteDrilled(ScanStage.Scans batch, CompareResult.Extracted found) {
-        Set<Integer> shards = found.runs().stream().flatMap(run -> run.bytes().keySet().stream()).collect(Collectors.toSet());
+        Set<Integer> shards = found.runs().stream()
+                .flatMap(run -> run.bytes().keySet().stream())
+                .collect(Collectors.toSet());
         batch.all().forEach(scan -> session.disputes.noteDrilled(scan.chunk(), shards));
     }
 

@@ -101,7 +101,9 @@ final class Round {
     /** Brings the shards to their verdicts, and then shows the archive to the audits, if there are any. */
     CompletableFuture<Void> run(List<Integer> shards, long listingTicks, boolean needsArchive) {
         scope = Set.copyOf(shards);
-        return verify(shards, listingTicks, needsArchive).thenCompose(done -> hooks.audit());
+        return verify(shards, listingTicks, needsArchive)
+                .thenCompose(done -> hooks.audit())
+                .thenCompose(done -> session.disputes.forgetResults());
     }
 
     private CompletableFuture<Void> verify(List<Integer> shards, long listingTicks, boolean needsArchive) {
@@ -214,7 +216,14 @@ final class Round {
                 .exceptionally(failure -> TaskFailedException.of(failure) instanceof Result.Refused refused
                                 && !(session.job.live() && LiveArchive.fileVanished(refused))
                         ? List.of(Decision.refused(shard, state.generation(), Judge.summary(refused.refusals())))
-                        : List.of());
+                        : List.of())
+                .thenApply(made -> isDisputed(shard, made) ? List.of() : made);
+    }
+
+    /** Results that contradict each other say nothing of the files, so the next round computes them again. */
+    private boolean isDisputed(int shard, List<Decision> made) {
+        return made.stream().anyMatch(decision -> decision.code() == Code.RESULTS_INCONSISTENT)
+                && session.disputes.raise(shard);
     }
 
     private CompletableFuture<Decision> judge(

@@ -1,9 +1,10 @@
 package shardproof.worker.manifest;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Bytes;
-import static com.google.common.base.Preconditions.checkState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -196,7 +197,9 @@ public record Manifests(TaskContext context, Scratch scratch) {
         }
         List<FileEntry> deletable = deletable(entries, listed);
         // One misread count would print a file that has rows outside the range.
-        checkState(context.job.range() == null || deletable.equals(deletable(page(page.sha256()), listed)), "two reads of a manifest page allow different deletions");
+        checkState(
+                context.job.range() == null || deletable.equals(deletable(page(page.sha256()), listed)),
+                "two reads of a manifest page allow different deletions");
         if (deletable.isEmpty()) {
             return List.of();
         }

@@ -1,10 +1,10 @@
 package shardproof.worker.scan;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import static com.google.common.base.Preconditions.checkState;
-import com.google.common.collect.Streams;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -170,7 +170,8 @@ public final class ChunkScan {
                 tenants == null ? null : tenants.store(stores.scratch()),
                 leftOut.stream().mapToLong(LeftOutRows::nullRows).sum(),
                 unmapped == 0 ? null : new ScanResult.UnmappedRows(unmapped, requireNonNull(context.job.mapSha256())),
-                skipped.stamp(), stored.checksum());
+                skipped.stamp(),
+                stored.checksum());
     }
 
     /** Goes by the range's own count of the rows that it has tested. */
@@ -181,8 +182,13 @@ public final class ChunkScan {
 
     /** A release goes by the page alone, and would print a file there whose count of uncompared rows had become 0. */
     private static void requireCounted(List<FileEntry> page, List<ScannedFile> all) {
-        Streams.forEachPair(page.stream(), all.stream(), (entry, file) -> checkState(
-                !(entry.isCovered() && leavesRowsOut(file, entry)), "the manifest lacks the rows of %s that lie outside the range", entry.path()));
+        Streams.forEachPair(
+                page.stream(),
+                all.stream(),
+                (entry, file) -> checkState(
+                        !(entry.isCovered() && leavesRowsOut(file, entry)),
+                        "the manifest lacks the rows of %s that lie outside the range",
+                        entry.path()));
     }
 
     /** Whether a second read needs more of the splits than their manifest page has. */
