@@ -140,7 +140,7 @@ public final class Disputes {
         WorkerChoice choice = WorkerChoice.avoiding(voters(votes));
         return run.apply(choice).thenApply(result -> {
             if (result instanceof ScanResult.Scanned scan) {
-                String worker = task.base() == null ? choice.finisher() : null;
+                String worker = task.base() == null ? choice.finisher().() : null;
                 votes.add(new Vote(worker, scan.checksum()));
                 scannedBy.compute(task.chunk(), (_, _) -> worker);
             }
