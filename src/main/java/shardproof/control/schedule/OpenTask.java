@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Refusal;
 import shardproof.task.Assignment;
 import shardproof.task.Result;
 
@@ -64,7 +65,7 @@ final class OpenTask {
     Set<String> avoided;
 
     /** By id, why the store has not served each worker that has tried. */
-    final Map<String, String> unserved = new LinkedHashMap<>();
+    final Map<String, Refusal> unserved = new LinkedHashMap<>();
 
     private final long number;
 
@@ -90,7 +91,7 @@ final class OpenTask {
     }
 
     /** Returns whether yet another worker should try. */
-    boolean addUnserved(String worker, String cause) {
+    boolean addUnserved(String worker, Refusal cause) {
         return addressee == null
                 && unserved.put(worker, cause) == null
                 && unserved.size() < (lists() ? MOST_LISTERS : MOST_ASKERS);

@@ -30,6 +30,8 @@ import shardproof.task.Assignment;
 import shardproof.task.ListingTask;
 import shardproof.task.Report;
 import shardproof.task.Result;
+import shardproof.task.ScanResult;
+import shardproof.control.runtime.TaskFailures;
 
 /**
  * The open tasks and their leases: soft state of the leader, used only on its loop. Leases serve speed alone. A task's
@@ -180,6 +182,15 @@ public final class Scheduler {
         takeBack(worker, job);
     }
 
+    /** Sets a worker aside that others have shown to be wrong, and takes back the job's tasks that it holds. */
+    public void outvote(String job, String workerId, String cause) {
+        KnownWorker worker = workers.get(workerId);
+        if (worker != null) {
+            faults.outvote(worker, job, cause, ticks);
+            takeBack(worker, job);
+        }
+    }
+
     /** Ends all the job's tasks. */
     public void refuse(String job, Refusal refusal) {
         List<OpenTask> ended = tasksOf(job).toList();
@@ -276,6 +287,10 @@ public final class Scheduler {
             }
             return true;
         }
+        Refusal misread = report.result() instanceof ScanResult.Partial partial ? misread(partial.faults()) : null;
+        if (misread != null && worker != null && task.holders.contains(worker) && passOn(task, worker, misread)) {
+            return true;
+        }
         if (!task.choice.finish(workerId, ticks - task.submittedAt)) {
             return true;
         }
@@ -283,15 +298,29 @@ public final class Scheduler {
             worker.finished++;
         }
         stalls.succeeded(task);
-        // The fault was those workers' own.
-        task.unserved.remove(workerId);
-        task.unserved.forEach((id, cause) ->
-                Stream.ofNullable(workers.get(id)).forEach(other -> faults.setAside(other, task.job(), cause, ticks)));
         dispatcher.time(task, workerId);
         servers.answered(task);
         remove(task);
+        task.unserved.remove(workerId);
+        if (misread == null) {
+            task.unserved.forEach((id, fault) -> blame(task.job(), id, fault));
+        }
         task.future.complete(report.result());
         return true;
+    }
+
+    /** Another worker has done the task, so the fault was this one's own. */
+    private void blame(String job, String workerId, Refusal fault) {
+        if (fault.code().isOfAFilesBytes()) {
+            outvote(job, workerId, "another worker has read a file that it could not: " + TaskFailures.shortened(fault).reason());
+        } else {
+            Stream.ofNullable(workers.get(workerId)).forEach(worker -> faults.setAside(worker, job, fault.reason(), ticks));
+        }
+    }
+
+    /** The first fault that a worker's own memory, disk or network could have caused. */
+    private static @Nullable Refusal misread(List<Refusal> found) {
+        return found.stream().filter(fault -> fault.code().isOfAFilesBytes()).findFirst().orElse(null);
     }
 
     public void reading(String taskId, String path) {
@@ -483,7 +512,7 @@ public final class Scheduler {
                 lose(task, worker, crash.cause());
             }
             case Result.Refused refused
-            when passOn(task, worker, refused.refusals().getFirst()) -> {}
+            when passOn(task, worker, Objects.requireNonNullElse(misread(refused.refusals()), refused.refusals().getFirst())) -> {}
             case Result.Refused refused
             when servers.awaitsReturn(task, refused.refusals().getFirst()) ->
                 postpone(
@@ -500,11 +529,12 @@ public final class Scheduler {
         }
     }
 
-    /** A store that one worker cannot reach, or may not list, is tried by another. Returns whether it is. */
+    /** A store that one worker cannot reach or may not list, or a file that it cannot read, is tried by another. Returns whether it is. */
     private boolean passOn(OpenTask task, KnownWorker worker, Refusal refusal) {
         boolean mayBeOwn = refusal.code() == Code.STORE_UNAVAILABLE
+                || refusal.code().isOfAFilesBytes()
                 || (refusal.code() == Code.CREDENTIALS && ServerLimits.applyTo(task));
-        if (!mayBeOwn || !task.addUnserved(worker.poll.worker(), refusal.reason())) {
+        if (!mayBeOwn || !task.addUnserved(worker.poll.worker(), refusal)) {
             return false;
         }
         Set<String> unserved = task.unserved.keySet();

@@ -17,6 +17,7 @@ public final class WorkerChoice {
     private final @Nullable Map<String, KnownWorker> holders;
 
     private @Nullable Finisher finisher;
+    private @Nullable String finisherId;
 
     /** The worker whose result counted, and how long the task was open. */
     public static final class Finisher {
@@ -46,7 +47,7 @@ public final class WorkerChoice {
         this.holders = holders;
     }
 
-    /** It does not tell who has finished. */
+    /** It tells only the {@link #finisherId}. */
     public static WorkerChoice any() {
         return new WorkerChoice(Set.of(), null, null);
     }
@@ -65,6 +66,11 @@ public final class WorkerChoice {
         return Objects.requireNonNull(finisher);
     }
 
+    /** Null until the task has ended, or if it was open already under another choice. */
+    public @Nullable String finisherId() {
+        return finisherId;
+    }
+
     /** A worker that restarts may get a new name, as a pod does, so two count only if they have run at the same time. */
     boolean permits(KnownWorker worker) {
         return bar == null
@@ -79,6 +85,7 @@ public final class WorkerChoice {
 
     /** Returns whether this worker's result counts. */
     boolean finish(String workerId, long ticksTaken) {
+        finisherId = workerId;
         if (holders == null) {
             return true;
         }

@@ -10,12 +10,18 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * The workers that are set aside, because their own clock, credentials, network or disk failed them. A worker is set
+ * The workers that are set aside, because their own clock, credentials, network or disk failed them, or others have outvoted them. A worker is set
  * aside for one job, since each job has its own stores, and for a while only, since the fault may pass. It
  * must then be admitted anew.
  */
 final class WorkerFaults {
     private static final int SET_ASIDE_TICKS = 30 * TICKS_PER_SECOND;
+
+    /** Faulty hardware seldom recovers, and each task that it takes is wasted. */
+    private static final int OUTVOTED_TICKS = 600 * TICKS_PER_SECOND;
+
+    /** A store that fails now and then has sound workers outvoted, so only one in so many stays aside for long. */
+    private static final int WORKERS_PER_OUTVOTED = 4;
 
     private final Table<String, KnownWorker, Fault> byJobAndWorker = HashBasedTable.create();
     private final Supplier<Stream<KnownWorker>> workers;
@@ -29,6 +35,12 @@ final class WorkerFaults {
 
     void setAside(KnownWorker worker, String job, String cause, long now) {
         setAside(worker, job, new Fault(cause, now + SET_ASIDE_TICKS, false));
+    }
+
+    void outvote(KnownWorker worker, String job, String cause, long now) {
+        long others = byJobAndWorker.row(job).keySet().stream().filter(other -> !other.equals(worker)).count();
+        boolean spared = others * WORKERS_PER_OUTVOTED >= workers.get().count();
+        setAside(worker, job, new Fault(cause, now + (spared ? SET_ASIDE_TICKS : OUTVOTED_TICKS), false));
     }
 
     private void setAside(KnownWorker worker, String job, Fault fault) {

@@ -137,10 +137,10 @@ public final class Disputes {
 
     private CompletableFuture<Result> vote(
             ScanTask.Scan task, List<Vote> votes, Function<WorkerChoice, CompletableFuture<Result>> run) {
-        WorkerChoice choice = WorkerChoice.avoiding(voters(votes));
+        WorkerChoice choice = votes.isEmpty() ? WorkerChoice.any() : WorkerChoice.avoiding(voters(votes));
         return run.apply(choice).thenApply(result -> {
             if (result instanceof ScanResult.Scanned scan) {
-                String worker = task.base() == null ? choice.finisher().() : null;
+                String worker = task.base() == null ? choice.finisherId() : null;
                 votes.add(new Vote(worker, scan.checksum()));
                 scannedBy.compute(task.chunk(), (_, _) -> worker);
             }
@@ -157,9 +157,7 @@ public final class Disputes {
             if (vote.worker() != null
                     && voters(others).size() > 1
                     && others.getFirst().checksum() == others.getLast().checksum()) {
-                JobLog.phase(
-                        session.job,
-                        vote.worker() + " is outvoted: " + "two other scans contradict its scan of the files from "
+                session.scheduler.outvote(session.job.name(), vote.worker(), "two other scans contradict its scan of the files from "
                                 + chunk.span().first());
             }
         }
