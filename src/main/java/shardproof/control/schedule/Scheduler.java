@@ -25,13 +25,13 @@ import shardproof.api.WorkerActivity;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.runtime.TaskFailedException;
+import shardproof.control.runtime.TaskFailures;
 import shardproof.store.Stores;
 import shardproof.task.Assignment;
 import shardproof.task.ListingTask;
 import shardproof.task.Report;
 import shardproof.task.Result;
 import shardproof.task.ScanResult;
-import shardproof.control.runtime.TaskFailures;
 
 /**
  * The open tasks and their leases: soft state of the leader, used only on its loop. Leases serve speed alone. A task's
@@ -312,15 +312,23 @@ public final class Scheduler {
     /** Another worker has done the task, so the fault was this one's own. */
     private void blame(String job, String workerId, Refusal fault) {
         if (fault.code().isOfAFilesBytes()) {
-            outvote(job, workerId, "another worker has read a file that it could not: " + TaskFailures.shortened(fault).reason());
+            outvote(
+                    job,
+                    workerId,
+                    "another worker has read a file that it could not: "
+                            + TaskFailures.shortened(fault).reason());
         } else {
-            Stream.ofNullable(workers.get(workerId)).forEach(worker -> faults.setAside(worker, job, fault.reason(), ticks));
+            Stream.ofNullable(workers.get(workerId))
+                    .forEach(worker -> faults.setAside(worker, job, fault.reason(), ticks));
         }
     }
 
     /** The first fault that a worker's own memory, disk or network could have caused. */
     private static @Nullable Refusal misread(List<Refusal> found) {
-        return found.stream().filter(fault -> fault.code().isOfAFilesBytes()).findFirst().orElse(null);
+        return found.stream()
+                .filter(fault -> fault.code().isOfAFilesBytes())
+                .findFirst()
+                .orElse(null);
     }
 
     public void reading(String taskId, String path) {
@@ -512,7 +520,11 @@ public final class Scheduler {
                 lose(task, worker, crash.cause());
             }
             case Result.Refused refused
-            when passOn(task, worker, Objects.requireNonNullElse(misread(refused.refusals()), refused.refusals().getFirst())) -> {}
+            when passOn(
+                    task,
+                    worker,
+                    Objects.requireNonNullElse(
+                            misread(refused.refusals()), refused.refusals().getFirst())) -> {}
             case Result.Refused refused
             when servers.awaitsReturn(task, refused.refusals().getFirst()) ->
                 postpone(

@@ -38,7 +38,9 @@ final class WorkerFaults {
     }
 
     void outvote(KnownWorker worker, String job, String cause, long now) {
-        long others = byJobAndWorker.row(job).keySet().stream().filter(other -> !other.equals(worker)).count();
+        long others = byJobAndWorker.row(job).keySet().stream()
+                .filter(other -> !other.equals(worker))
+                .count();
         boolean spared = others * WORKERS_PER_OUTVOTED >= workers.get().count();
         setAside(worker, job, new Fault(cause, now + (spared ? SET_ASIDE_TICKS : OUTVOTED_TICKS), false));
     }

@@ -157,7 +157,10 @@ public final class Disputes {
             if (vote.worker() != null
                     && voters(others).size() > 1
                     && others.getFirst().checksum() == others.getLast().checksum()) {
-                session.scheduler.outvote(session.job.name(), vote.worker(), "two other scans contradict its scan of the files from "
+                session.scheduler.outvote(
+                        session.job.name(),
+                        vote.worker(),
+                        "two other scans contradict its scan of the files from "
                                 + chunk.span().first());
             }
         }
