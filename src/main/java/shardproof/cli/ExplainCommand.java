@@ -20,8 +20,12 @@ import shardproof.cli.output.StatusReport;
 import shardproof.cli.output.Table;
 import shardproof.cli.output.Text;
 import shardproof.common.BadInputException;
+import shardproof.evidence.ServiceEvidence;
 import shardproof.job.Job;
+import shardproof.job.JobFile;
+import shardproof.job.ShardRule;
 import shardproof.reconcile.Offender;
+import shardproof.reconcile.Verdict;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.row.Encoding;
@@ -31,7 +35,8 @@ import shardproof.row.Values;
 @Command(
         description = {
             "Show, for one offending key, where its rows lie and which columns differ.",
-            "It reads those files as they are now, with your own access to the stores."
+            "It reads those files with your own access to the stores, and asks for verify if one has changed since the verdict.",
+            "For a key that a capped list leaves out, it searches the files of the key's shard."
         })
 final class ExplainCommand extends JobCommand {
     @Parameters(
@@ -47,38 +52,82 @@ final class ExplainCommand extends JobCommand {
     @Option(names = "--values", description = "Also print the values, which are customers' data.")
     private boolean values;
 
-    /** The advice is the shard's reason, which says which rows must be kept. */
-    private record Listed(
-            int shard, Offender offender, @Nullable String advice) {}
-
     @Override
     public Integer call() throws IOException {
-        Job job = load().job();
+        JobFile file = load();
+        Job job = file.job();
         Map<String, String> key = canonicalKey(job);
-        List<Listed> found = new ArrayList<>();
+        List<KeySearch> searches = new ArrayList<>();
         try (Connection service = where.read()) {
+            var evidence = new ServiceEvidence(service);
+            List<ShardStatus> capped = new ArrayList<>();
             for (ShardStatus shard : service.status(job, scope.orAll(job)).shards()) {
-                StatusReport.offenders(service.withAllOffenders(job, shard)).stream()
-                        .filter(offender ->
-                                offender.key().equals(key) || offender.key().equals(typedKey))
-                        .forEach(offender -> found.add(new Listed(shard.shard(), offender, shard.reason())));
+                ShardStatus whole = service.withAllOffenders(job, shard);
+                for (Offender offender : StatusReport.offenders(whole)) {
+                    if (offender.key().equals(key) || offender.key().equals(typedKey)) {
+                        searches.add(KeySearch.ofListed(shard, offender, evidence));
+                    }
+                }
+                if (whole.verdict() == Verdict.MISMATCH && Boolean.TRUE.equals(whole.truncated())) {
+                    capped.add(shard);
+                }
+            }
+            if (searches.isEmpty() && !capped.isEmpty()) {
+                Integer home = scope.given() ? null : shardOf(file, key);
+                for (ShardStatus shard : capped) {
+                    if (home == null || home == shard.shard()) {
+                        searches.add(KeySearch.ofUnlisted(job, shard, key, evidence));
+                    }
+                }
             }
         }
-        if (found.isEmpty()) {
+        boolean explained = false;
+        for (KeySearch search : searches) {
+            explained |= explain(job, search);
+        }
+        if (!explained) {
             throw new BadInputException("no MISMATCH shard lists this key; `offenders` prints those that are listed");
         }
-        for (Listed listed : found) {
-            Offender offender = listed.offender();
-            say("Shard " + listed.shard() + ": " + offender.kind().label() + ". " + meaning(offender.kind()));
-            if (offender.archiveCopy() != null) {
-                say("At the verdict: " + StatusReport.detail(offender) + ".");
-            }
-            if (listed.advice() != null) {
-                say("Before any repair in this shard: " + listed.advice() + ".");
-            }
-            explain(job, listed.shard(), offender, RowCopy.find(job, offender));
-        }
         return ExitCode.OK;
+    }
+
+    /** Null unless the key says to which shard it belongs. */
+    private static @Nullable Integer shardOf(JobFile file, Map<String, String> key) {
+        Job job = file.job();
+        String shown = key.get(job.shardColumn());
+        if (shown == null) {
+            return null;
+        }
+        byte[] value = Values.fromDisplay(job.typeOf(job.shardColumn()), shown);
+        int shard = ShardRule.of(job, file.map()).shardOf(value, 0, value.length);
+        return shard == ShardRule.UNPLACED ? null : shard;
+    }
+
+    /** Returns false if the key is not listed, and the shard's files do not hold it either. */
+    private boolean explain(Job job, KeySearch search) throws IOException {
+        Offender offender = search.offender();
+        String shard = "Shard " + search.shard().shard() + ": ";
+        if (offender == null) {
+            remark(shard + "the list of keys is capped, so its files are searched: "
+                    + Text.count(search.paths().size()) + ".");
+        }
+        RowCopy.Found found = RowCopy.find(job, search.key(), search.paths(), search.compared());
+        if (offender == null && found.shown().isEmpty()) {
+            return false;
+        }
+        say(shard
+                + (offender == null
+                        ? "the verdict does not list this key. Its files hold these copies."
+                        : offender.kind().label() + ". " + meaning(offender.kind())));
+        if (offender != null && offender.archiveCopy() != null) {
+            say("At the verdict: " + StatusReport.detail(offender) + ".");
+        }
+        if (search.shard().reason() != null) {
+            say("Before any repair in this shard: " + search.shard().reason() + ".");
+        }
+        compare(job, search, found);
+        say("Files that came after the verdict were not read. If you have repaired anything since, run verify first.");
+        return true;
     }
 
     private Map<String, String> canonicalKey(Job job) {
@@ -98,17 +147,17 @@ final class ExplainCommand extends JobCommand {
 
     private static String meaning(Offender.Kind kind) {
         return switch (kind) {
-            case MISPLACED -> "A row lies in another folder than its own columns say.";
-            case DUPLICATE -> "The key occurs more than once on one side.";
+            case MISPLACED -> "At the verdict, a row lay in another folder than its own columns say.";
+            case DUPLICATE -> "At the verdict, the key occurred more than once on one side.";
             case MISSING ->
-                "The key is in the source and not in the archive. Before you copy it back, make sure that it was not erased on purpose, and that the archive has no copy outside the job's range. Keep such a copy, which another job may have released.";
+                "At the verdict, the key was in the source and not in the archive. Before you copy it back, make sure that it was not erased on purpose, and that the archive has no copy outside the job's range. Keep such a copy, which another job may have released.";
             case EXTRA ->
-                "The key is only in the archive. It may be the only copy of a row, so keep it until you know.";
-            case ALTERED -> "The key is on both sides, with different content.";
+                "At the verdict, the key was only in the archive. It may be the only copy of a row, so keep it until you know.";
+            case ALTERED -> "At the verdict, the key was on both sides, with different content.";
         };
     }
 
-    private void explain(Job job, int shard, Offender offender, RowCopy.Found found) {
+    private void compare(Job job, KeySearch search, RowCopy.Found found) {
         List<RowCopy> copies = found.shown();
         if (copies.isEmpty()) {
             say("Its files no longer hold the key. Run verify.");
@@ -145,14 +194,14 @@ final class ExplainCommand extends JobCommand {
                                     .map(Column::name)
                                     .toList())
                     + (values ? "" : " (--values shows them)"));
-        } else if (copies.size() > 1 && offender.namesEveryFile()) {
+        } else if (copies.size() > 1 && search.coversEveryFile()) {
             say(
-                    leavesColumnsOut(job, shard)
+                    leavesColumnsOut(job, search.shard().shard())
                             ? "The copies are equal in the job's columns. They may differ in those that it leaves uncompared."
                             : "The copies are equal in every column.");
         }
-        if (!offender.namesEveryFile()) {
-            if (differing.isEmpty()) {
+        if (!search.coversEveryFile()) {
+            if (differing.isEmpty() && copies.size() > 1) {
                 say("The copies in these files are equal.");
             }
             say(

@@ -1,8 +1,8 @@
 package shardproof.cli;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.io.IOException;
@@ -33,7 +33,6 @@ import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Layout;
 import shardproof.job.SourceDatabase;
-import shardproof.reconcile.Offender;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
@@ -63,8 +62,14 @@ record RowCopy(String side, String file, long row, List<byte[]> values) {
                 .anyMatch(copy -> !Arrays.equals(first, copy.values().get(column)));
     }
 
-    /** Reads the files that the offender names, as they are now. */
-    static Found find(Job job, Offender offender) throws IOException {
+    /**
+     * Reads a key's rows from files. A database's table is read as it is now.
+     *
+     * @param compared by path, the files as the verdict's manifest names them
+     * @throws IOException if one of those has changed since, so that nothing is said of other rows than the verdict's
+     */
+    static Found find(Job job, Map<String, String> key, Set<String> paths, Map<String, StoredFile> compared)
+            throws IOException {
         var layout = new Layout(job);
         List<RowCopy> copies = new ArrayList<>();
         ListMultimap<String, Long> outside = LinkedListMultimap.create();
@@ -75,25 +80,29 @@ record RowCopy(String side, String file, long row, List<byte[]> values) {
             Store store = stores.withProfiles(job.profiles());
             Input<?> folders = new FolderInput(layout, store::listing);
             ArchiveTable table = ArchiveTable.of(job, store).orElse(null);
-            List<Split> inTable = table == null
-                    ? List.of()
-                    : table.select(split -> Optional.of(split)
-                            .filter(_ -> offender.archiveFiles()
-                                    .contains(split.file().path())));
-            for (String path : Iterables.concat(offender.sourceFiles(), offender.archiveFiles())) {
+            Map<String, List<Split>> inTable = table == null
+                    ? Map.of()
+                    : table
+                            .select(split -> Optional.of(split)
+                                    .filter(_ -> paths.contains(split.file().path())))
+                            .stream()
+                            .collect(groupingBy(split -> split.file().path()));
+            for (String path : paths) {
                 if (Stores.isDatabase(path)) {
                     if (tables.add(Layout.folderOf(path))) {
-                        copies.addAll(inTable(job, layout.ownerOf(new StoredFile(path, 0, "", true)), offender.key()));
+                        copies.addAll(inTable(job, layout.ownerOf(new StoredFile(path, 0, "", true)), key));
                     }
                     continue;
                 }
                 boolean ofTable = table != null && path.startsWith(layout.archiveRoot());
                 Input<?> input = ofTable ? requireNonNull(table) : folders;
-                Split split = (ofTable ? inTable : list(store, path))
+                Split split = (ofTable ? inTable.getOrDefault(path, List.of()) : list(store, path))
                         .stream()
-                                .filter(each -> each.file().path().equals(path))
                                 .findFirst()
                                 .orElseThrow(() -> new IOException(path + ": is gone since the verdict; run verify"));
+                if (!split.identity().equals(compared.getOrDefault(path, split.identity()))) {
+                    throw new IOException(path + ": has changed since the verdict; run verify");
+                }
                 StoredFile file = split.file();
                 if (!(input.roleOf(split) instanceof FileRole.Data data)) {
                     throw new IOException(path + ": is no longer a data file of this job");
@@ -104,7 +113,7 @@ record RowCopy(String side, String file, long row, List<byte[]> values) {
                     MemorySegment content = arena.allocate(file.size());
                     store.read(file, content);
                     // Only the key's rows are converted, since one outside the job's range need not fit its types.
-                    var rows = new KeyRows(job, offender.key());
+                    var rows = new KeyRows(job, key);
                     RowSource source = input.open(split, data, () -> FileContent.of(content));
                     source.read(reader, ReadOptions.of(job, data.owner()), RowReader.RowGroups.ALL, rows, batch -> {
                         for (int row = 0; row < batch.size(); row++) {
@@ -152,7 +161,8 @@ record RowCopy(String side, String file, long row, List<byte[]> values) {
     private static List<Split> list(Store store, String path) throws IOException {
         List<Split> found = new ArrayList<>();
         String folder = path.substring(0, path.lastIndexOf('/') + 1);
-        store.listing().visit(folder, new PathRange(null, path), file -> {
+        String justBefore = path.substring(0, path.offsetByCodePoints(path.length(), -1));
+        store.listing().visit(folder, new PathRange(justBefore, path), file -> {
             if (file.path().equals(path)) {
                 found.add(Split.of(file));
             }

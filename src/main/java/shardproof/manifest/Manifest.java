@@ -4,10 +4,12 @@ import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import shardproof.common.Parallel;
 import shardproof.common.Sha256;
+import shardproof.store.PathRange;
 
 /** Walks a shard's manifest from its root, a few pages at a time, and checks each node against the hash that names it. */
 public final class Manifest {
@@ -59,6 +61,22 @@ public final class Manifest {
 
     public void forEachArchiveFile(Consumer<FileEntry> action) throws IOException {
         forEachFile(Node.parse(nodes.readChecked(archive())), action);
+    }
+
+    /** Visits the files of either side that have one of these paths, and reads no page that lies clear of them all. */
+    public void forEachFileAmong(Set<String> paths, Consumer<FileEntry> action) throws IOException {
+        List<String> pages = Stream.of(root, Node.parse(nodes.readChecked(archive())))
+                .flatMap(node -> node.pages().stream())
+                .filter(page -> paths.stream()
+                        .anyMatch(path -> !PathRange.precedes(path, page.span().first())
+                                && !PathRange.precedes(page.span().last(), path)))
+                .map(Page::sha256)
+                .toList();
+        forEachFile(pages, nodes, entry -> {
+            if (paths.contains(entry.path())) {
+                action.accept(entry);
+            }
+        });
     }
 
     private void forEachFile(Node node, Consumer<FileEntry> action) throws IOException {

@@ -59,6 +59,36 @@ class ExplainAdviceTest {
                 .contains("equal in every column");
     }
 
+    @Test
+    void aRepairedFileIsNotExplainedByItsOldVerdict() throws IOException, SQLException {
+        site.write("arc/a.parquet", "FROM (VALUES (1, 'old'), (1, 'old')) t(id, body)");
+        assertThat(site.outcome()).isEqualTo("MISMATCH");
+        assertThat(site.run("explain", site.job(), "id=1").expect(0).out()).contains("duplicate", "are equal");
+
+        site.write("arc/a.parquet", "SELECT 1 AS id, 'old' AS body");
+
+        Result told = site.run("explain", site.job(), "id=1").expect(3);
+        assertThat(told.err()).contains("arc/a.parquet: has changed since the verdict; run verify");
+        assertThat(told.out()).isEmpty();
+    }
+
+    @Test
+    void keysPastTheCapAreSearchedFor() throws IOException, SQLException {
+        String rows = "SELECT range::int AS id, 'old' AS body FROM range(4)";
+        site.write("src/shard=0/a.parquet", rows);
+        site.write("arc/a.parquet", rows);
+        site.write("arc/retry.parquet", "FROM (VALUES (0, 'old'), (1, 'old'), (2, 'new'), (3, 'new')) t(id, body)");
+        site.describe("body: string", "path: 'src/shard={shard}/'", "path: arc/", "offenderCap: 1");
+        assertThat(site.outcome()).isEqualTo("MISMATCH");
+
+        for (int id = 0; id < 4; id++) {
+            assertThat(site.run("explain", site.job(), "id=" + id).expect(0).out())
+                    .contains("arc/a.parquet", "arc/retry.parquet")
+                    .contains(id < 2 ? "equal in every column" : "Columns that differ: body");
+        }
+        site.run("explain", site.job(), "id=4").expect(2);
+    }
+
     private String explainAfterANewExport() throws IOException, SQLException {
         Files.delete(site.root().resolve("src/shard=0/a.parquet"));
         site.write("src/shard=0/b.parquet", "SELECT 1 AS id, 'new' AS body");
