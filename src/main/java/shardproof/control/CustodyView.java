@@ -77,7 +77,7 @@ final class CustodyView {
                 .withAudits(
                         job.auditedAt(),
                         job.audits().reversed().stream()
-                                .filter(report -> !report.shards().isEmpty())
+                                .filter(report -> !report.comparedNothing())
                                 .findFirst()
                                 .map(ShardViews::summary)
                                 .orElse(null));

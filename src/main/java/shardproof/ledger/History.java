@@ -93,7 +93,7 @@ public final class History {
 
     /** Adds an audit, of which only the last few stay. */
     void addAudit(AuditReport report) {
-        String cause = report.passed() ? "passed" : "failed";
+        String cause = report.onlyRetired() ? "compared nothing" : report.passed() ? "passed" : "failed";
         add(new Event(report.at(), Event.WHOLE_JOB, 0, Ledger.AUDITED, report.by(), null, cause));
         trim(Event.WHOLE_JOB);
     }

@@ -167,6 +167,9 @@ class AuditRuleTest {
         assertThat(report(true, true, decide(intact()), Finding.refused(1, AuditRule.RETIRED))
                         .passed())
                 .isTrue();
+        assertThat(report(true, true, Finding.refused(1, AuditRule.RETIRED)))
+                .matches(AuditReport::comparedNothing)
+                .matches(report -> !report.passed() && !report.countsAsLast());
     }
 
     @Test

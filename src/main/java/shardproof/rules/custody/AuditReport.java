@@ -1,5 +1,6 @@
 package shardproof.rules.custody;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableSortedMap;
 import java.time.LocalDate;
@@ -22,6 +23,7 @@ import shardproof.reconcile.Verdict;
  * @param warnings what it could not find out, although that fails no audit
  * @param erasures those that are still open
  * @param damage by shard, the name in the evidence of the list of its damaged tenants
+ * @param onlyRetired whether all its shards were retired, so that it compared nothing. Earlier versions did not record this.
  */
 public record AuditReport(
         String id,
@@ -36,7 +38,8 @@ public record AuditReport(
         List<Finding> shards,
         List<String> warnings,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Open> erasures,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, String> damage) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, String> damage,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean onlyRetired) {
 
     public AuditReport {
         archiveAt = List.copyOf(Objects.requireNonNullElse(archiveAt, List.of()));
@@ -44,6 +47,38 @@ public record AuditReport(
         warnings = List.copyOf(warnings);
         erasures = List.copyOf(Objects.requireNonNullElse(erasures, List.of()));
         damage = ImmutableSortedMap.copyOf(Objects.requireNonNullElse(damage, Map.<Integer, String>of()));
+    }
+
+    /** A new report. */
+    public AuditReport(
+            String id,
+            String by,
+            String startedAt,
+            String at,
+            String archivePath,
+            List<String> archiveAt,
+            @Nullable LocalDate keptUntil,
+            boolean own,
+            boolean wholeJob,
+            List<Finding> shards,
+            List<String> warnings,
+            List<Open> erasures,
+            Map<Integer, String> damage) {
+        this(
+                id,
+                by,
+                startedAt,
+                at,
+                archivePath,
+                archiveAt,
+                keptUntil,
+                own,
+                wholeJob,
+                shards,
+                warnings,
+                erasures,
+                damage,
+                !shards.isEmpty() && shards.stream().allMatch(Finding::isRetired));
     }
 
     /** An open erasure, with the rows that it has yet to take, if those are known. */
@@ -71,7 +106,12 @@ public record AuditReport(
         }
 
         public boolean passes() {
-            return verdict == Verdict.VERIFIED || code == Code.RETIRED;
+            return verdict == Verdict.VERIFIED || isRetired();
+        }
+
+        @JsonIgnore
+        public boolean isRetired() {
+            return code == Code.RETIRED;
         }
 
         /** For a shard whose rows were not compared. */
@@ -103,8 +143,13 @@ public record AuditReport(
                 damage);
     }
 
+    /** Such an audit has neither passed nor failed. */
+    public boolean comparedNothing() {
+        return shards.isEmpty() || onlyRetired;
+    }
+
     public boolean passed() {
-        return !shards.isEmpty() && shards.stream().allMatch(Finding::passes);
+        return !comparedNothing() && shards.stream().allMatch(Finding::passes);
     }
 
     /** Whether it shows that the kept job's own archive held all that it owed when the audit started. */
