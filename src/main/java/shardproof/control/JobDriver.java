@@ -50,12 +50,16 @@ final class JobDriver {
     /** A job that is due waits this long for the busy jobs of its archive, since only idle ones can share a listing. */
     private static final int GATHERING_TICKS = 60 * Environment.TICKS_PER_SECOND;
 
+    /** How often in a row runs are served again because a verdict was voided as they ended. */
+    private static final int MAX_REPEATS = 3;
+
     final Session session;
     final Findings findings;
     final WorkingSets.WorkingSet room;
 
     private final ChangeDetector detector;
     private @Nullable Verification verification;
+    private int repeats;
     private boolean tidying;
 
     /** Whether a step waits for the run under way. The next run then waits for a step, so the two take turns. */
@@ -90,10 +94,11 @@ final class JobDriver {
         Verification started = new Verification(
                 session, detector, runs, session.precedence.ticket(), new RunCustody(session, detector, runs.values()));
         verification = started;
-        room.during(started::run)
+        room.during(() -> started.run(repeats < MAX_REPEATS))
                 .exceptionallyCompose(failure -> abandon(runs.lastKey(), failure))
                 .thenRun(() -> {
                     verification = null;
+                    repeats = session.state().runs().containsKey(runs.lastKey()) ? repeats + 1 : 0;
                     resume();
                 });
     }

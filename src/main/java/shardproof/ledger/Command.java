@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.rules.Decision;
 import shardproof.rules.Placing;
 import shardproof.rules.Release;
+import shardproof.rules.ShardState;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Custody;
 import shardproof.task.JobContext;
@@ -160,9 +161,28 @@ public sealed interface Command
     @JsonTypeName("Audit")
     record Audit(String job, Run run) implements OfJob {}
 
-    /** Ends the runs up to {@code run}. */
+    /**
+     * Ends the runs up to {@code run}.
+     *
+     * @param generations the sum of all shards' generations when the runs were found complete. If it has risen, they stay.
+     */
     @JsonTypeName("Finish")
-    record Finish(String job, long run, @Nullable String note, List<String> faults) implements OfJob {}
+    record Finish(
+            String job,
+            long run,
+            @Nullable String note,
+            List<String> faults,
+            @Nullable Long generations) implements OfJob {
+        /** Ends them whatever has become of the job. */
+        public Finish(String job, long run, @Nullable String note, List<String> faults) {
+            this(job, run, note, faults, null);
+        }
+
+        /** Generations only rise, so the sum changes with every void. */
+        public static long generationsOf(List<ShardState> shards) {
+            return shards.stream().mapToLong(ShardState::generation).sum();
+        }
+    }
 
     /** Names one MISMATCH. */
     record Listed(String jobId, int shard, long generation) {

@@ -281,6 +281,7 @@ final class JobLedger {
         boolean otherHashKey = !state.context().hashKey().equals(definition.context.hashKey());
         replaying(own -> own.inherit(replaced.old(), version >= Entry.WITNESSED && otherHashKey));
         custody.inherit(state);
+        endFormerRuns(Restoration.CAUSE + "; verify again", version);
         if (version >= Entry.UNMIXED) {
             shards.history.inherit(replaced.shards.history);
         }
@@ -331,6 +332,13 @@ final class JobLedger {
         }
     }
 
+    /** Tells whoever still waits on a run of the former job of this name why its verdicts are gone. */
+    void endFormerRuns(String note, int version) {
+        if (version >= Entry.CHECKPOINTED) {
+            runs.noteFinished(note);
+        }
+    }
+
     /** Returns the shards whose passage through the gate is now recorded. */
     List<Integer> grant(List<CustodyCommand.Grant> grants, @Nullable Act waiver, Command.Stamp stamp) {
         List<Obligation> granted = new ArrayList<>();
@@ -355,7 +363,9 @@ final class JobLedger {
                 return Outcome.numbered(enqueue(job(), command.run(), version));
             }
             case Command.OfCustody _ -> throw new IllegalArgumentException("custody spans jobs");
-            case Command.Finish command -> finish(command);
+            case Command.Finish command -> {
+                return finish(command);
+            }
             case TaskCommand command -> tasks.apply(command, shards.size());
             case ListingCommand command -> {
                 return record(command, version);
@@ -483,12 +493,16 @@ final class JobLedger {
         }
     }
 
-    private void finish(Command.Finish command) {
+    private Outcome finish(Command.Finish command) {
+        if (command.generations() != null && command.generations() != Command.Finish.generationsOf(shards.all())) {
+            return Outcome.UNMET;
+        }
         runs.finish(command.run(), command.note(), command.faults());
         if (current && runs.startsAudit()) {
             definition.archiveReads++;
             define(job());
         }
+        return Outcome.APPLIED;
     }
 
     private Outcome observe(ListingCommand.Observe command, int version) {

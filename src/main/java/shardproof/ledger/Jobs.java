@@ -72,6 +72,9 @@ final class Jobs {
 
     JobLedger create(JobContext context, boolean temporary, int version) {
         var job = new JobLedger(JobState.initial(context, firstNumber, restored, temporary), version);
+        if (removed.contains(context.job().name())) {
+            job.endFormerRuns("the former job of this name was forgotten", version);
+        }
         byName.put(context.job().name(), job);
         return job;
     }

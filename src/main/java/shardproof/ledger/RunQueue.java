@@ -46,6 +46,12 @@ final class RunQueue {
         }
     }
 
+    /** Has every run so far count as one that ended early. */
+    void noteFinished(String why) {
+        note = why;
+        notedRun = finishedRun;
+    }
+
     /**
      * Whether the archive must now be read afresh, for all audits that wait. One that is under way ends first, or
      * audits on a short timer would restart each other for ever.

@@ -117,7 +117,8 @@ public final class Verification {
         return meter;
     }
 
-    public CompletableFuture<Void> run() {
+    /** With {@code mayRepeat}, it leaves the runs waiting for another verification if a verdict is voided as they end. */
+    public CompletableFuture<Void> run(boolean mayRepeat) {
         Housekeeping tidying = housekeeping.get();
         hooks.begin(caller);
         return Futures.done()
@@ -140,15 +141,32 @@ public final class Verification {
                 .exceptionallyCompose(this::giveUp)
                 .thenCompose(done -> refuseUnreadTables())
                 .thenCompose(done -> hooks.recordAudits(note))
-                .thenCompose(done -> {
-                    JobLog.phase(session.job, "run " + lastRun + " has ended" + (note == null ? "" : ": " + note));
-                    JobState state = session.state();
-                    session.manifests.endRun(scope().stream()
-                            .filter(shard -> note == null && state.shard(shard).standing() != null)
-                            .toList());
-                    List<String> reasons = faults.stream().map(Refusal::reason).toList();
-                    return session.commit(new Command.Finish(session.job.name(), lastRun, note, reasons));
-                });
+                .thenCompose(done -> finish(mayRepeat));
+    }
+
+    /** An act or a restore may have voided a verdict since the last round, and may do so until the log has the runs' end. */
+    private CompletableFuture<Void> finish(boolean mayRepeat) {
+        JobState state = session.state();
+        session.manifests.endRun(scope().stream()
+                .filter(shard -> note == null && state.shard(shard).standing() != null)
+                .toList());
+        boolean voided = shardsOf(run -> run.audit() == null).stream()
+                .map(shard -> state.shard(shard).verdict())
+                .anyMatch(verdict -> verdict == Verdict.VOID || verdict == Verdict.PENDING);
+        if (note == null && voided) {
+            if (mayRepeat) {
+                return Futures.done();
+            }
+            note =
+                    "verdicts keep being voided as the run ends; verify again once the writers and other commands have paused";
+        }
+        JobLog.phase(session.job, "run " + lastRun + " has ended" + (note == null ? "" : ": " + note));
+        return session.commit(new Command.Finish(
+                session.job.name(),
+                lastRun,
+                note,
+                faults.stream().map(Refusal::reason).toList(),
+                note == null && mayRepeat ? Command.Finish.generationsOf(state.shards()) : null));
     }
 
     private CompletableFuture<Void> surveyTables() {
