@@ -429,6 +429,17 @@ public sealed interface Request<R> {
     @Route("/v1/overview")
     record Overview() implements Read<Reply.Deployment> {}
 
+    /**
+     * Reads the ledger's checkpoint, and compares it with those that the caller has {@code seen}. Any role may thus make
+     * the ledger record a rollback, since only a checkpoint that the deployment has issued can show one.
+     */
+    @Route("/v1/checkpoints")
+    record Checkpoints(List<Checkpoint> seen) implements Read<Checkpoint.Compared> {
+        public Checkpoints {
+            seen = List.copyOf(seen);
+        }
+    }
+
     /** Reads a job's definition. */
     @Route("/v1/job")
     record KeptJob(String name) implements Read<Reply.Kept> {}

@@ -19,6 +19,7 @@ import shardproof.api.ShardStatus;
 import shardproof.api.UnavailableException;
 import shardproof.cli.client.AuditRun;
 import shardproof.cli.client.Connection;
+import shardproof.cli.client.SavedCheckpoints;
 import shardproof.cli.output.AuditCoverage;
 import shardproof.cli.output.JsonOutput;
 import shardproof.cli.output.StatusReport;
@@ -151,6 +152,10 @@ final class AuditCommand extends Subcommand {
             }
             if (!bundleOptions.hasKey()) {
                 remark("Without --key, the bundle's signatures are tested only against the keys that it holds itself.");
+            }
+            if (SavedCheckpoints.areAheadOf(export)) {
+                remark("This account has seen obligations or acts of the job that the bundle lacks, and this audit does"
+                        + " not cover them. Audit a newer bundle.");
             }
             try (var state = TemporaryFolder.create(_ -> {});
                     var service = Connection.local(state.path())) {

@@ -9,7 +9,9 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import shardproof.cli.client.Connection;
+import shardproof.cli.client.SavedCheckpoints;
 import shardproof.cli.output.Text;
+import shardproof.cluster.access.Credential;
 import shardproof.common.BadInputException;
 import shardproof.control.LocalService;
 import shardproof.job.Job;
@@ -42,13 +44,13 @@ final class ConnectionOptions {
         new Layout(job)
                 .requireApart(LocalService.workFolder(
                         folder.toFile().getCanonicalFile().toPath()));
-        return Connection.local(folder);
+        return local(folder);
     }
 
     /** The same, for commands that follow a verify: a mistyped folder must not become a new deployment. */
     Connection open() throws IOException {
         Path folder = existingFolder();
-        return folder == null ? cluster() : Connection.local(folder);
+        return folder == null ? cluster() : local(folder);
     }
 
     /** The state folder, or null for a cluster. */
@@ -67,9 +69,20 @@ final class ConnectionOptions {
         return folder == null ? cluster() : Connection.localReader(folder);
     }
 
+    private Connection local(Path folder) throws IOException {
+        SavedCheckpoints saved = SavedCheckpoints.ofState(folder);
+        return guarded(Connection.local(folder), saved);
+    }
+
     private Connection cluster() {
-        return Connection.cluster(Objects.requireNonNull(servers), System.getenv())
-                .telling(line -> command.commandLine().getErr().println(Text.visible(line)));
+        return guarded(
+                Connection.cluster(Objects.requireNonNull(servers), System.getenv()),
+                SavedCheckpoints.ofCluster(Credential.from(System.getenv()).clusterId()));
+    }
+
+    private Connection guarded(Connection service, SavedCheckpoints saved) {
+        return service.telling(line -> command.commandLine().getErr().println(Text.visible(line)))
+                .guardedBy(saved);
     }
 
     private @Nullable Path localFolder() {

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Caller;
+import shardproof.api.Checkpoint;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.Service;
@@ -37,6 +38,7 @@ import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.ledger.Command;
 import shardproof.ledger.Deployment;
+import shardproof.ledger.HashChain;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
 import shardproof.log.Log;
@@ -116,6 +118,11 @@ final class Coordinator implements Service {
                                 named.name(),
                                 named.request().getClass().getSimpleName()));
             case Request.ManifestNode request -> manifestNode(request);
+            case Request.Checkpoints request ->
+                read(() -> views().read(request))
+                        .thenCompose(compared -> compared.rolledBack()
+                                ? recordRollback(caller, request)
+                                : CompletableFuture.completedFuture(compared));
             case Request.Read<?> request -> read(() -> views().read(request));
             case Request.Export request -> read(() -> export(request.name()));
             case Request.Context request -> read(() -> context(request.name()));
@@ -155,6 +162,15 @@ final class Coordinator implements Service {
                     drivers.noteLostEvidence();
                     return CompletableFuture.failedFuture(failure);
                 }));
+    }
+
+    /** The lost entries may have been voids or releases, just as after a recovery. */
+    private CompletableFuture<Checkpoint.Compared> recordRollback(Caller caller, Request.Checkpoints request) {
+        var recover = new Command.Recover("a client has seen a later ledger", environment.stamp(caller.name()));
+        return current(() -> intake.append(recover)).thenApply(recorded -> {
+            Checkpoint.Compared now = views().read(request);
+            return new Checkpoint.Compared(now.current(), now.seen(), true);
+        });
     }
 
     private CompletableFuture<?> found() {
@@ -287,6 +303,8 @@ final class Coordinator implements Service {
     }
 
     private Reply.Content export(String job) {
+        // The chain is read first, so that it never stands for more than the bundle holds.
+        HashChain chain = ledger.chain(job);
         JobState state = Views.require(ledger, job);
         String named = state.job().mapSha256();
         byte[] map = named == null ? null : views().nodeIfKept(named);
@@ -297,6 +315,7 @@ final class Coordinator implements Service {
         return new Reply.Content(Json.bytes(JobExport.of(
                 state,
                 ledger.custodies().getLast(),
+                chain,
                 map,
                 Statements.deployment(ledger),
                 environment.stamp("").at())));

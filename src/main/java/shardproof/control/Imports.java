@@ -88,7 +88,8 @@ record Imports(Intake intake) {
                 request.temporary(),
                 intake.environment().stamp(caller.name()),
                 owed,
-                request.temporary() ? null : export.forgotten());
+                request.temporary() ? null : export.forgotten(),
+                request.temporary() || export.chain().links().isEmpty() ? null : export.chain());
         return new Appender(intake.environment(), intake.log())
                 .append(Entry.of(command).answering(name));
     }

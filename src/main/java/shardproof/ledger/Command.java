@@ -74,6 +74,7 @@ public sealed interface Command
      * @param temporary the job serves one audit: it releases nothing, protects nothing, and can always be removed
      * @param custody joins the job's own, even if the restore is refused for a conflict; null to owe just the releases
      * @param forgotten joins what forgotten jobs have left, likewise; null before format 10
+     * @param chain joins the job's own; null if the bundle has none
      */
     @JsonTypeName("Restore")
     record Restore(
@@ -82,7 +83,8 @@ public sealed interface Command
             boolean temporary,
             Stamp stamp,
             @Nullable Custody custody,
-            @Nullable Custody forgotten)
+            @Nullable Custody forgotten,
+            @Nullable HashChain chain)
             implements Command {
         public Restore(
                 JobContext context,
@@ -90,7 +92,7 @@ public sealed interface Command
                 boolean temporary,
                 Stamp stamp,
                 @Nullable Custody custody) {
-            this(context, releases, temporary, stamp, custody, null);
+            this(context, releases, temporary, stamp, custody, null, null);
         }
 
         public Restore(JobContext context, Map<Integer, List<Release>> releases, boolean temporary, Stamp stamp) {
@@ -98,7 +100,7 @@ public sealed interface Command
         }
 
         Restore withReleases(Map<Integer, List<Release>> others) {
-            return new Restore(context, others, temporary, stamp, custody, forgotten);
+            return new Restore(context, others, temporary, stamp, custody, forgotten, chain);
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -15,6 +16,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
+import shardproof.api.Checkpoint;
 import shardproof.api.Event;
 import shardproof.common.BadInputException;
 import shardproof.common.Json;
@@ -141,6 +143,15 @@ public final class Ledger implements Machine {
 
     public synchronized Set<String> revoked() {
         return Set.copyOf(held.revoked);
+    }
+
+    /** Issues the current checkpoint, and says how those that a client has seen relate to it. */
+    public synchronized Checkpoint.Compared compare(List<Checkpoint> seen) {
+        return held.lineage.compare(seen, Objects.requireNonNull(held.deployment), held.revoked);
+    }
+
+    public synchronized HashChain chain(String job) {
+        return held.lineage.chain(job);
     }
 
     public synchronized List<String> jobNames() {

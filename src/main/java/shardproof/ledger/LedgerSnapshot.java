@@ -29,6 +29,7 @@ import tools.jackson.core.StreamWriteFeature;
  * The whole ledger as it is stored. Earlier formats lack the later components.
  *
  * @param custody null until the first entry of format 6
+ * @param lineage null until the first entry of format 12
  */
 record LedgerSnapshot(
         int version,
@@ -44,7 +45,8 @@ record LedgerSnapshot(
         Deliveries.Stored deliveries,
         List<ForgottenSources> bequeathed,
         EvidenceLists evidenceLists,
-        CustodyLedger.@Nullable Stored custody) {
+        CustodyLedger.@Nullable Stored custody,
+        @Nullable Lineage lineage) {
 
     /** More than a parser reads ahead to find the version, which comes first. */
     private static final int HEAD_BYTES = 64 << 10;
@@ -63,6 +65,7 @@ record LedgerSnapshot(
             Deliveries.Stored.NONE,
             List.of(),
             EvidenceLists.NONE,
+            null,
             null);
 
     LedgerSnapshot {

@@ -4,14 +4,17 @@ import com.google.common.collect.Maps;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.Job;
 import shardproof.ledger.upgrade.ForgottenSources;
 import shardproof.rules.Decision;
+import shardproof.rules.custody.Custody;
 
 /** All that the {@link Ledger} holds. It hands each entry to the part that it is about, and knows nothing of threads. */
 final class LedgerState {
@@ -22,6 +25,8 @@ final class LedgerState {
 
     @Nullable
     Deployment deployment;
+
+    Lineage lineage;
 
     private final Restores restores;
     private final OldEntries old;
@@ -39,6 +44,7 @@ final class LedgerState {
         revoked = new TreeSet<>(snapshot.revoked());
         bequeathed = new ArrayList<>(snapshot.bequeathed());
         deployment = snapshot.deployment();
+        lineage = Objects.requireNonNullElse(snapshot.lineage(), Lineage.NONE);
         restores = new Restores(jobs);
         old = new OldEntries(jobs);
         custody = snapshot.custody() == null ? null : new CustodyLedger(jobs, snapshot.custody());
@@ -60,7 +66,8 @@ final class LedgerState {
                 deliveries.stored(),
                 List.copyOf(bequeathed),
                 jobs.evidenceLists,
-                custody == null ? null : custody.stored());
+                custody == null ? null : custody.stored(),
+                lineage.equals(Lineage.NONE) ? null : lineage);
     }
 
     /** The fence and what forgotten jobs owe, in format 6 even before its first entry. */
@@ -87,11 +94,19 @@ final class LedgerState {
             return Outcome.STALE;
         }
         upgrade(entry.version());
+        Map<String, Custody> before = custodies();
         Outcome outcome = custody == null
                 ? execute(entry.command(), entry.version())
                 : custody.fencing(entry.version(), timeOfMoves(entry), () -> execute(entry.command(), entry.version()));
+        if (entry.version() >= Entry.CHECKPOINTED) {
+            lineage = lineage.after(entry.command(), outcome.applied(), before, custodies());
+        }
         deliveries.remember(entry.request(), outcome);
         return outcome;
+    }
+
+    private Map<String, Custody> custodies() {
+        return jobs.lasting().collect(Collectors.toMap(job -> job.job().name(), JobLedger::owed));
     }
 
     /** Brings the state to the format of the entry that is about to be applied. */

@@ -33,6 +33,7 @@ import shardproof.control.WatchedStore.Moment;
 import shardproof.control.custody.export.JobExport;
 import shardproof.job.JobFile;
 import shardproof.ledger.Command;
+import shardproof.ledger.HashChain;
 import shardproof.ledger.Ledger;
 import shardproof.log.local.LocalLog;
 import shardproof.rules.custody.Act;
@@ -850,6 +851,7 @@ class CertifiedRowsTest extends OnSite {
         return Json.bytes(JobExport.of(
                 old.state("notes"),
                 Custody.NONE,
+                HashChain.EMPTY,
                 JobFile.load(site.path("job.yaml")).map(),
                 old.deployment(),
                 STAMP.at()));

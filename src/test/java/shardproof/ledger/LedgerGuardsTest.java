@@ -75,7 +75,7 @@ class LedgerGuardsTest {
                         "Found[deployment]",
                         "Submit[context, run, moves]",
                         "Import[context, releases]",
-                        "Restore[context, releases, temporary, stamp, custody, forgotten]",
+                        "Restore[context, releases, temporary, stamp, custody, forgotten, chain]",
                         "Remove[job, withdrawal]",
                         "PinPlaces[job, revision, places]",
                         "Owe[job, shards, fence, stamp, waiver, moved, voids, cautions, keeps]",

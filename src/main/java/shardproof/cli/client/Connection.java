@@ -44,6 +44,11 @@ public record Connection(Api api, Closeable onClose, Consumer<String> told) impl
         return new Connection(api, onClose, listener);
     }
 
+    /** The same connection behind a {@link RollbackGuard}, whose warnings are {@link #told}. */
+    public Connection guardedBy(SavedCheckpoints saved) {
+        return new Connection(new RollbackGuard(api, saved, told), onClose, told);
+    }
+
     public static Connection local(Path state) throws IOException {
         LocalService service = LocalService.open(state);
         return new Connection(new CancelSignal(state, service), service::close);

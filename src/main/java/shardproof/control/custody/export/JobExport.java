@@ -25,6 +25,7 @@ import shardproof.control.custody.audit.VanishedSources;
 import shardproof.control.service.Certificates;
 import shardproof.job.Job;
 import shardproof.ledger.Deployment;
+import shardproof.ledger.HashChain;
 import shardproof.ledger.JobState;
 import shardproof.ledger.upgrade.OldExports;
 import shardproof.ledger.upgrade.Permit;
@@ -59,7 +60,7 @@ public record JobExport(
     /**
      * Format 1 has only each shard's last release, and no envelopes. Format 3 added {@link Release#certifiedSince}.
      * Format 6 signs the job too. Format 7 names watched sources, format 8 the erasures that the job has finished, and
-     * format 9 all of its acts. Format 10 goes with the ledger's format 12.
+     * format 9 all of its acts. Format 10 has the job's hash chain.
      * A later version that adds anything by which an audit could fail must write a higher number.
      */
     private static final int VERSION = 10;
@@ -79,7 +80,7 @@ public record JobExport(
 
     /** Gives this deployment's own releases their envelopes, so that whoever imports them need sign nothing. */
     public static JobExport of(
-            JobState state, Custody forgotten, byte @Nullable [] map, Deployment deployment, String at) {
+            JobState state, Custody forgotten, HashChain chain, byte @Nullable [] map, Deployment deployment, String at) {
         SigningKey key = SigningKey.decode(deployment.signingKey());
         Map<Integer, List<Release>> releases = new TreeMap<>();
         for (int shard : state.lastReleases().keySet()) {
@@ -90,7 +91,7 @@ public record JobExport(
                 signed(state.custody().shelvedReleases().stream().filter(release -> isOf(deployment, release)), key);
         Custody owed = withShelved(state.custody(), shelved).watching(new VanishedSources(state).forBundle());
         var custody =
-                SignedCustody.of(owed, ForgottenRule.forBundle(forgotten), state.context(), deployment.id(), at, key);
+                SignedCustody.of(owed, ForgottenRule.forBundle(forgotten), chain, state.context(), deployment.id(), at, key);
         return new JobExport(VERSION, state.context(), map, releases, custody, Map.of(), Map.of());
     }
 
@@ -143,6 +144,16 @@ public record JobExport(
     /** What the deployment's forgotten jobs still owe or cover. */
     public Custody forgotten() {
         return custody == null ? Custody.NONE : custody.left();
+    }
+
+    /** Empty before format 10. */
+    public HashChain chain() {
+        return custody == null ? HashChain.EMPTY : custody.links();
+    }
+
+    /** The id of the deployment that has made it; null before format 5. */
+    public @Nullable String deployment() {
+        return custody == null ? null : custody.claimed().deployment();
     }
 
     /** The retired and conflicting releases whose documents lie beside the others'. */

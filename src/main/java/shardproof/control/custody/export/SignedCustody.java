@@ -8,6 +8,7 @@ import shardproof.certificate.CustodyRecord;
 import shardproof.certificate.Envelope;
 import shardproof.certificate.SigningKey;
 import shardproof.common.Json;
+import shardproof.ledger.HashChain;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.FormerCustody;
 import shardproof.task.JobContext;
@@ -19,19 +20,21 @@ import tools.jackson.core.JacksonException;
  *
  * @param job the {@link JobContext}, which says where an audit reads and how; null in format 5
  * @param forgotten the obligations that have outlasted their jobs, with their heirs; null if there are none, and before format 9
+ * @param chain the job's {@link HashChain}; null if it is empty, and before format 10
  * @param envelope signs a {@link CustodyRecord}
  * @param publicKey the signer's, as PEM
  */
 public record SignedCustody(
-        String json, @Nullable String job, @Nullable String forgotten, String envelope, String publicKey) {
+        String json, @Nullable String job, @Nullable String forgotten, @Nullable String chain, String envelope, String publicKey) {
     static SignedCustody of(
-            Custody custody, Custody left, JobContext context, String deployment, String at, SigningKey key) {
+            Custody custody, Custody left, HashChain links, JobContext context, String deployment, String at, SigningKey key) {
         String json = Json.MAPPER.writeValueAsString(custody);
         String job = Json.MAPPER.writeValueAsString(context);
         String forgotten = left.obligations().isEmpty() ? null : Json.MAPPER.writeValueAsString(left);
+        String chain = links.equals(HashChain.EMPTY) ? null : Json.MAPPER.writeValueAsString(links);
         var record = new CustodyRecord(
-                commitment(context, json, job, forgotten), context.job().name(), deployment, at);
-        return new SignedCustody(json, job, forgotten, key.sign(record.statement()), key.publicKeyPem());
+                commitment(context, json, job, forgotten, chain), context.job().name(), deployment, at);
+        return new SignedCustody(json, job, forgotten, chain, key.sign(record.statement()), key.publicKeyPem());
     }
 
     /** {@code trustedKeys} are PEM, or null to take its own word for its signer. */
@@ -42,12 +45,13 @@ public record SignedCustody(
         CustodyRecord record =
                 CustodyRecord.parse(Envelope.open(envelope, trustedKeys == null ? publicKey : trustedKeys));
         if (!context.job().name().equals(record.job())
-                || !commitment(context, json, job, forgotten).equals(record.id())) {
+                || !commitment(context, json, job, forgotten, chain).equals(record.id())) {
             throw new BadEvidenceException("they are not those that were signed");
         }
         try {
             var _ = content();
             var _ = left();
+            var _ = links();
             if (job != null && !context.equals(Json.MAPPER.readValue(job, JobContext.class))) {
                 throw new BadEvidenceException("they were signed with another job file");
             }
@@ -65,12 +69,20 @@ public record SignedCustody(
         return forgotten == null ? Custody.NONE : Json.MAPPER.readValue(forgotten, Custody.class);
     }
 
+    HashChain links() {
+        return chain == null ? HashChain.EMPTY : Json.MAPPER.readValue(chain, HashChain.class);
+    }
+
     /** The content of a bundle by 0.7.0 or earlier, under today's rules. Its homes are those of the time of its signature. */
     Custody mended() {
+        Instant at = Instant.parse(claimed().at());
+        return new FormerCustody(FormerCustody.Restored.UNKNOWN, Set.of(), at.toEpochMilli()).mend(content());
+    }
+
+    /** What the envelope says, for use after {@link #verify}. */
+    CustodyRecord claimed() {
         try {
-            Instant at = Instant.parse(
-                    CustodyRecord.parse(Envelope.claimed(envelope)).at());
-            return new FormerCustody(FormerCustody.Restored.UNKNOWN, Set.of(), at.toEpochMilli()).mend(content());
+            return CustodyRecord.parse(Envelope.claimed(envelope));
         } catch (BadEvidenceException e) {
             throw new IllegalStateException("the obligations have not been verified", e);
         }
@@ -83,7 +95,10 @@ public record SignedCustody(
     }
 
     private static String commitment(
-            JobContext context, String json, @Nullable String job, @Nullable String forgotten) {
+            JobContext context, String json, @Nullable String job, @Nullable String forgotten, @Nullable String chain) {
+        if (chain != null) {
+            return Json.sha256("shardproof custody 4", commitment(context, json, job, forgotten, null), chain);
+        }
         if (forgotten != null) {
             return Json.sha256("shardproof custody 3", context.hashKey(), json, String.valueOf(job), forgotten);
         }

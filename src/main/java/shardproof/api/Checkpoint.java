@@ -1,0 +1,60 @@
+package shardproof.api;
+
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * How far a ledger has come. A client keeps the latest that it has seen, and shows it to the ledger later, so that a
+ * rollback is noticed even if all of the service's own files went back together.
+ *
+ * @param entries how many entries have taken effect since format 12
+ * @param recoveries how many of them have voided every verdict because others may have been lost
+ * @param heads one for each job that has had an obligation or an act
+ * @param revoked the names of the revoked credentials
+ * @param mac authenticates the rest. Only the deployment can make or test it.
+ */
+public record Checkpoint(
+        String deployment, long entries, long recoveries, List<Head> heads, List<String> revoked, String mac) {
+    public Checkpoint {
+        Objects.requireNonNull(deployment);
+        heads = List.copyOf(heads);
+        revoked = List.copyOf(revoked);
+        Objects.requireNonNull(mac);
+    }
+
+    /**
+     * The newest links of a job's hash chain.
+     *
+     * @param root its first link, by which another deployment recognises the job after a restore
+     */
+    public record Head(String job, String root, List<String> links) {
+        public Head {
+            Objects.requireNonNull(job);
+            Objects.requireNonNull(root);
+            links = List.copyOf(links);
+        }
+    }
+
+    /** How a checkpoint relates to the ledger that it is shown to. */
+    public enum Standing {
+        /** The ledger's current checkpoint takes its place. */
+        SUPERSEDED,
+        /** The ledger lacks obligations, acts or revocations that it stands for. */
+        AHEAD,
+        /** It is another deployment's, and has jobs that have not been restored here. */
+        FOREIGN,
+        /** It names this deployment, which did not issue it. */
+        FORGED
+    }
+
+    /** A checkpoint's standing, and what the ledger lacks of it. */
+    public record Comparison(Standing standing, List<String> jobs, List<String> revoked) {}
+
+    /**
+     * The reply to {@link Request.Checkpoints}.
+     *
+     * @param seen one for each checkpoint of the request, in its order
+     * @param rolledBack whether they have shown a rollback that the ledger had not recorded
+     */
+    public record Compared(Checkpoint current, List<Comparison> seen, boolean rolledBack) {}
+}

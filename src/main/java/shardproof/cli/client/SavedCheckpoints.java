@@ -1,0 +1,122 @@
+package shardproof.cli.client;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import shardproof.api.Checkpoint;
+import shardproof.common.AtomicFiles;
+import shardproof.common.Json;
+import shardproof.common.PrivateFiles;
+import shardproof.common.Sha256;
+import shardproof.common.StateHome;
+import shardproof.control.custody.export.JobExport;
+import shardproof.ledger.HashChain;
+import tools.jackson.core.JacksonException;
+
+/**
+ * The checkpoints that this account has had from one cluster or state folder. Each is a file that is named after its
+ * content, and is removed only once a later one is on disk. So commands that run at once need no lock, and none can
+ * replace a newer checkpoint with an older one.
+ */
+public record SavedCheckpoints(Path folder) {
+    private static final Logger LOG = LoggerFactory.getLogger(SavedCheckpoints.class);
+    private static final String HOME = "checkpoints";
+
+    public static SavedCheckpoints ofCluster(UUID cluster) {
+        return new SavedCheckpoints(StateHome.folder(HOME).resolve(cluster.toString()));
+    }
+
+    /** A copy of a state is another ledger, whose growth says nothing against the original. So each path has its own. */
+    public static SavedCheckpoints ofState(Path state) throws IOException {
+        return new SavedCheckpoints(
+                StateHome.folder(HOME).resolve(Sha256.hex(state.toFile().getCanonicalPath())));
+    }
+
+    /** Whether this account has seen an obligation or an act of the bundle's job, in any ledger, that the bundle lacks. */
+    public static boolean areAheadOf(JobExport bundle) {
+        HashChain chain = bundle.chain();
+        String deployment = bundle.deployment();
+        return list(StateHome.folder(HOME)).stream()
+                .flatMap(folder -> new SavedCheckpoints(folder).read(_ -> {}).values().stream())
+                .anyMatch(seen -> seen.heads().stream()
+                        .filter(head -> head.job().equals(bundle.job().name()))
+                        .anyMatch(head -> chain.isOfSameJob(head, seen.deployment().equals(deployment))
+                                && !chain.contains(head)));
+    }
+
+    /** By their files. Any that are {@code damaged} are reported instead. */
+    Map<Path, Checkpoint> read(Consumer<Path> damaged) {
+        Map<Path, Checkpoint> all = new LinkedHashMap<>();
+        List<Path> unreadable = new ArrayList<>();
+        for (Path file : list(folder)) {
+            String name = file.getFileName().toString();
+            try {
+                if (Sha256.isHex(name)) {
+                    byte[] content = Files.readAllBytes(file);
+                    if (!Sha256.hex(content).equals(name)) {
+                        throw new IOException("its content does not match its name");
+                    }
+                    all.put(file, Json.parse(content, Checkpoint.class));
+                }
+            } catch (IOException | JacksonException e) {
+                if (e instanceof NoSuchFileException && !Files.isSymbolicLink(file)) {
+                    // Another command has replaced it, perhaps with one that the listing did not show.
+                    return read(damaged);
+                }
+                LOG.debug("{} is no checkpoint", file, e);
+                unreadable.add(file);
+            }
+        }
+        unreadable.forEach(damaged);
+        return all;
+    }
+
+    Path fileOf(Checkpoint checkpoint) {
+        return folder.resolve(Sha256.hex(Json.bytes(checkpoint)));
+    }
+
+    /** Returns whether it is on disk now. */
+    boolean save(Checkpoint checkpoint) {
+        // An account without a home folder has a relative path for it.
+        if (!folder.isAbsolute()) {
+            return false;
+        }
+        try {
+            Files.createDirectories(folder);
+            AtomicFiles.replace(
+                    fileOf(checkpoint), draft -> PrivateFiles.sync(Files.write(draft, Json.bytes(checkpoint))));
+            PrivateFiles.sync(folder);
+            return true;
+        } catch (IOException e) {
+            LOG.debug("{} has taken no checkpoint", folder, e);
+            return false;
+        }
+    }
+
+    void remove(Path file) {
+        try {
+            Files.deleteIfExists(file);
+        } catch (IOException e) {
+            LOG.debug("{} stays", file, e);
+        }
+    }
+
+    private static List<Path> list(Path folder) {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.sorted().toList();
+        } catch (IOException e) {
+            LOG.debug("{} holds no checkpoint", folder, e);
+            return List.of();
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package shardproof.ledger;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Sets;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import shardproof.api.Checkpoint;
+import shardproof.common.Json;
+
+/**
+ * The history of one job's obligations and acts, with a link for each entry that added some. A link is the hash of the
+ * new ids and of the links before it, so whoever has a link has all that came before. Every link is kept, which lets a
+ * ledger recognise a checkpoint of any age, and takes less room than the ids that the link stands for.
+ *
+ * @param links oldest first
+ * @param heads the links that have no successor. There are several after a restore has joined two histories.
+ */
+public record HashChain(List<String> links, Set<String> heads) {
+    public static final HashChain EMPTY = new HashChain(List.of(), Set.of());
+
+    /** 64 bits, since a link need only differ from those of an accidental fork. */
+    private static final int LINK_DIGITS = 16;
+
+    public HashChain {
+        links = List.copyOf(links);
+        heads = ImmutableSortedSet.copyOf(heads);
+    }
+
+    /** Whether the head is of the job whose chain this is, given whether the same deployment has made both. */
+    public boolean isOfSameJob(Checkpoint.Head head, boolean sameDeployment) {
+        return sameDeployment || links.contains(head.root());
+    }
+
+    /** Whether it has all that the head stands for. */
+    public boolean contains(Checkpoint.Head head) {
+        return heads.containsAll(head.links()) || Set.copyOf(links).containsAll(head.links());
+    }
+
+    Checkpoint.Head head(String job) {
+        return new Checkpoint.Head(job, links.getFirst(), List.copyOf(heads));
+    }
+
+    HashChain extendedBy(Collection<String> ids) {
+        String link = Json.sha256(heads, ImmutableSortedSet.copyOf(ids)).substring(0, LINK_DIGITS);
+        return new HashChain(linksWith(List.of(link)), Set.of(link));
+    }
+
+    /** Adds no link of its own, so a bundle that was complete before its restore still is. */
+    HashChain union(HashChain other) {
+        return new HashChain(
+                linksWith(other.links),
+                Sets.difference(Sets.union(heads, other.heads), Sets.union(ancestors(), other.ancestors())));
+    }
+
+    private Set<String> ancestors() {
+        return Sets.difference(Set.copyOf(links), heads);
+    }
+
+    private List<String> linksWith(List<String> more) {
+        return ImmutableSet.<String>builder().addAll(links).addAll(more).build().asList();
+    }
+}
