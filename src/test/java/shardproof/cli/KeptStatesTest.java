@@ -28,7 +28,7 @@ import tools.jackson.databind.JsonNode;
  * been shelved, and there is an earlier bundle from just after the first erasure.
  */
 @ParameterizedClass
-@ValueSource(ints = {6, 7, 8, 9, 10})
+@ValueSource(ints = {6, 7, 8, 9, 10, 11})
 class KeptStatesTest {
     @Parameter
     private int format;

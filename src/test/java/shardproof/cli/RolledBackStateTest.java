@@ -47,7 +47,9 @@ class RolledBackStateTest {
         assertNothingPasses();
 
         restore("latest.zip");
-        assertThat(site.onJob("verify", "--shards", "0-3", "--release").expect(0).err())
+        assertThat(site.onJob("verify", "--shards", "0-3", "--release")
+                        .expect(0)
+                        .err())
                 .doesNotContain(LACKS);
         site.onJob("audit").expect(0);
     }
@@ -122,7 +124,8 @@ class RolledBackStateTest {
     }
 
     private Path checkpoint() throws IOException {
-        try (Stream<Path> files = Files.list(SavedCheckpoints.ofState(site.state()).folder())) {
+        try (Stream<Path> files =
+                Files.list(SavedCheckpoints.ofState(site.state()).folder())) {
             return files.collect(MoreCollectors.onlyElement());
         }
     }

@@ -40,7 +40,14 @@ class RolledBackClusterTest {
 
     @BeforeEach
     void generate() {
-        Result.run("generate", "--out", root.resolve("data"), "--rows=600", "--workspaces=12", "--shards=4", "--damage=none")
+        Result.run(
+                        "generate",
+                        "--out",
+                        root.resolve("data"),
+                        "--rows=600",
+                        "--workspaces=12",
+                        "--shards=4",
+                        "--damage=none")
                 .expect(0);
         job = root.resolve("data/job.yaml");
         folder = root.resolve("cluster");

@@ -97,7 +97,8 @@ class LineageTest {
         var lost = List.of(new Checkpoint.Head("notes", real.heads().getFirst().root(), List.of("0".repeat(16))));
         var forged = new Comparison(Standing.FORGED, List.of(), List.of());
 
-        assertCompares(new Checkpoint("ours", real.entries() + 1, 0, real.heads(), List.of(), real.mac()), forged, false);
+        assertCompares(
+                new Checkpoint("ours", real.entries() + 1, 0, real.heads(), List.of(), real.mac()), forged, false);
         assertCompares(new Checkpoint("ours", real.entries(), 0, lost, List.of(), real.mac()), forged, false);
         assertCompares(
                 new Checkpoint("ours", real.entries(), 0, real.heads(), List.of("ben"), real.mac()), forged, false);

@@ -64,7 +64,8 @@ public final class RollbackGuard implements Api {
     private static boolean isActedOn(Request<?> request) {
         return switch (request) {
             case Request.Check _, Request.Ending _, Request.Erase _, Request.Import _, Request.Export _ -> true;
-            case Request.Status status -> status.shards() == null || !status.shards().isEmpty();
+            case Request.Status status ->
+                status.shards() == null || !status.shards().isEmpty();
             default -> false;
         };
     }
@@ -80,7 +81,8 @@ public final class RollbackGuard implements Api {
         Checkpoint current = compared.current();
         boolean kept = (unsaved == null && seen.containsValue(current)) || saved.save(current);
         if (compared.rolledBack()) {
-            tell("The ledger is older than this account has seen it, so it has voided every verdict, and counts as restored.");
+            tell(
+                    "The ledger is older than this account has seen it, so it has voided every verdict, and counts as restored.");
         }
         if (!kept && afterChange) {
             tell("Later commands cannot notice a rollback of this one, since " + saved.folder()
@@ -112,7 +114,8 @@ public final class RollbackGuard implements Api {
     }
 
     private void discard(Path file) {
-        tell("The checkpoint " + file + " is damaged, and is dropped. If the ledger may have been rolled back since this"
+        tell("The checkpoint " + file
+                + " is damaged, and is dropped. If the ledger may have been rolled back since this"
                 + " account last used it, restore the latest bundles.");
         saved.remove(file);
     }

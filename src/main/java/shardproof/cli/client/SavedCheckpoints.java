@@ -50,8 +50,9 @@ public record SavedCheckpoints(Path folder) {
                 .flatMap(folder -> new SavedCheckpoints(folder).read(_ -> {}).values().stream())
                 .anyMatch(seen -> seen.heads().stream()
                         .filter(head -> head.job().equals(bundle.job().name()))
-                        .anyMatch(head -> chain.isOfSameJob(head, seen.deployment().equals(deployment))
-                                && !chain.contains(head)));
+                        .anyMatch(head ->
+                                chain.isOfSameJob(head, seen.deployment().equals(deployment))
+                                        && !chain.contains(head)));
     }
 
     /** By their files. Any that are {@code damaged} are reported instead. */

@@ -80,7 +80,12 @@ public record JobExport(
 
     /** Gives this deployment's own releases their envelopes, so that whoever imports them need sign nothing. */
     public static JobExport of(
-            JobState state, Custody forgotten, HashChain chain, byte @Nullable [] map, Deployment deployment, String at) {
+            JobState state,
+            Custody forgotten,
+            HashChain chain,
+            byte @Nullable [] map,
+            Deployment deployment,
+            String at) {
         SigningKey key = SigningKey.decode(deployment.signingKey());
         Map<Integer, List<Release>> releases = new TreeMap<>();
         for (int shard : state.lastReleases().keySet()) {
@@ -90,8 +95,8 @@ public record JobExport(
         List<Release> shelved =
                 signed(state.custody().shelvedReleases().stream().filter(release -> isOf(deployment, release)), key);
         Custody owed = withShelved(state.custody(), shelved).watching(new VanishedSources(state).forBundle());
-        var custody =
-                SignedCustody.of(owed, ForgottenRule.forBundle(forgotten), chain, state.context(), deployment.id(), at, key);
+        var custody = SignedCustody.of(
+                owed, ForgottenRule.forBundle(forgotten), chain, state.context(), deployment.id(), at, key);
         return new JobExport(VERSION, state.context(), map, releases, custody, Map.of(), Map.of());
     }
 

@@ -25,9 +25,20 @@ import tools.jackson.core.JacksonException;
  * @param publicKey the signer's, as PEM
  */
 public record SignedCustody(
-        String json, @Nullable String job, @Nullable String forgotten, @Nullable String chain, String envelope, String publicKey) {
+        String json,
+        @Nullable String job,
+        @Nullable String forgotten,
+        @Nullable String chain,
+        String envelope,
+        String publicKey) {
     static SignedCustody of(
-            Custody custody, Custody left, HashChain links, JobContext context, String deployment, String at, SigningKey key) {
+            Custody custody,
+            Custody left,
+            HashChain links,
+            JobContext context,
+            String deployment,
+            String at,
+            SigningKey key) {
         String json = Json.MAPPER.writeValueAsString(custody);
         String job = Json.MAPPER.writeValueAsString(context);
         String forgotten = left.obligations().isEmpty() ? null : Json.MAPPER.writeValueAsString(left);
