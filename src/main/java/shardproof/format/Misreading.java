@@ -37,6 +37,10 @@ public enum Misreading {
             SPARK,
             DELTA_RS),
     BOUND_IS_NO_NUMBER("the log gives null or NaN as its bound", Cure.NO_BOUNDS, DELTA_RS),
+    FAR_BOUND(
+            "the log gives it a bound outside the years 1 to 9999, or from before its writer's zone had standard time",
+            Cure.NO_BOUNDS,
+            DELTA_RS),
     NULL_IN_REQUIRED(
             "the table declares %s NOT NULL, and it holds a NULL",
             "Run ALTER COLUMN with DROP NOT NULL", SPARK, DELTA_RS, PYICEBERG),

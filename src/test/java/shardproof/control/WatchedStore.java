@@ -14,9 +14,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.store.FileChangedException;
 import shardproof.store.FolderIdentity;
+import shardproof.store.Keyring;
 import shardproof.store.Listing;
 import shardproof.store.Place;
 import shardproof.store.Retention;
@@ -43,6 +45,7 @@ final class WatchedStore implements Store {
     volatile Predicate<String> hides = _ -> false;
 
     final Map<String, Instant> expiries = new ConcurrentHashMap<>();
+    volatile Supplier<Optional<Keyring>> keyrings = Optional::empty;
     final Set<String> synced = ConcurrentHashMap.newKeySet();
     volatile @Nullable String fuseMount;
 
@@ -173,9 +176,18 @@ final class WatchedStore implements Store {
 
     @Override
     public Retention retention(String folder) {
-        return file -> {
-            reach(Moment.BEFORE_STATUS, file.path());
-            return expiries.get(file.path());
+        Optional<Keyring> keys = keyrings.get();
+        return new Retention() {
+            @Override
+            public @Nullable Instant expires(StoredFile file) throws IOException {
+                reach(Moment.BEFORE_STATUS, file.path());
+                return expiries.get(file.path());
+            }
+
+            @Override
+            public Optional<Keyring> keyring() {
+                return keys;
+            }
         };
     }
 

@@ -43,6 +43,7 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema, List<TableFile
     private static final ObjectReader STATISTICS =
             Json.MAPPER.reader().with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
     private static final Pattern ZONED = Pattern.compile(".*[T ].*(Z|[+-][0-9:]+)");
+    private static final Pattern UNPARSED_TIME = Pattern.compile("-[0-9]|\\+?[0-9]{5}|.*T.*[+-][0-9]{2}:[0-9]{2}:");
     private static final HexFormat HEX = HexFormat.of();
 
     /** Writers cut a timestamp's bounds to milliseconds, and engines allow for that. */
@@ -225,6 +226,9 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema, List<TableFile
                 && (isNoNumber(statistics.least()) || isNoNumber(statistics.most()))) {
             flaws.add(new TableFile.Flaw(names.getFirst(), Misreading.BOUND_IS_NO_NUMBER));
         }
+        if (isFar(field, above, statistics.least()) || isFar(field, above, statistics.most())) {
+            flaws.add(new TableFile.Flaw(names.getFirst(), Misreading.FAR_BOUND));
+        }
         FieldClaim claim = new FieldClaim(
                 names,
                 bound(field, statistics.least(), false),
@@ -236,6 +240,18 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema, List<TableFile
         if (!claim.claimsNothing()) {
             claims.add(claim);
         }
+    }
+
+    /**
+     * delta-rs parses no timestamp with a longer or negative year, or with seconds in its offset, as zones had before standard
+     * time. It hands a column's dates to Python, which also has no year 0.
+     */
+    private static boolean isFar(TableField field, List<String> above, JsonNode bound) {
+        boolean isDay = field.type() == ColumnType.DATE && above.isEmpty();
+        return (isDay || field.type() == ColumnType.TIMESTAMP)
+                && bound.isString()
+                && (UNPARSED_TIME.matcher(bound.asString()).lookingAt()
+                        || (isDay && bound.asString().startsWith("0000-")));
     }
 
     /** delta-rs writes null for an infinity. */

@@ -30,6 +30,7 @@ import shardproof.store.FileChangedException;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
 import shardproof.workstore.ReadAhead;
+import tools.jackson.databind.JsonNode;
 
 /** A Delta table as a job's archive: its latest version. */
 public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
@@ -79,7 +80,10 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
             hint.requireTrueOf(folder, state);
         }
         Version version = new Version(
-                segment.version(), segment.checkpointVersion(), segment.digest(), flawsOfLog(state, schema, hint));
+                segment.version(),
+                segment.checkpointVersion(),
+                segment.digest(),
+                flawsOfLog(folder, state, schema, hint));
         List<LogPiece> parts = new ArrayList<>(List.of(new LogPiece(version, null, 0, 1)));
         for (StoredFile file : state.checkpointFiles()) {
             int shares =
@@ -93,7 +97,9 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
     }
 
     /** None if delta-rs is ruled out, since each flaw changes the version of every file. */
-    private List<TableFile.Flaw> flawsOfLog(DeltaState state, DeltaSchema.Bound schema, @Nullable CheckpointHint hint) {
+    private List<TableFile.Flaw> flawsOfLog(
+            TableFolder folder, DeltaState state, DeltaSchema.Bound schema, @Nullable CheckpointHint hint)
+            throws IOException {
         if (projection.side().notReadBy().contains(QueryEngine.DELTA_RS)) {
             return List.of();
         }
@@ -101,9 +107,9 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
         if (hint != null && hint.fitsOnlySomeOf(state.segment())) {
             flaws.add(new TableFile.Flaw("", Misreading.TWO_CHECKPOINTS));
         }
+        Set<JsonNode> removed = schema.partitions().isEmpty() ? Set.of() : state.removedPartitions(folder);
         for (TableField column : schema.partitions().values()) {
-            if (state.removedPartitions().stream()
-                    .anyMatch(values -> PartitionSpelling.failsOnceRemoved(column, values))) {
+            if (removed.stream().anyMatch(values -> PartitionSpelling.failsOnceRemoved(column, values))) {
                 flaws.add(new TableFile.Flaw(column.name(), Misreading.REMOVED_PARTITION));
             }
         }

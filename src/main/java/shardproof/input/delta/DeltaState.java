@@ -8,6 +8,7 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -111,8 +112,19 @@ final class DeltaState {
         return replay.table(folder.root() + LogSegment.FOLDER, protocol, metadata);
     }
 
-    Set<JsonNode> removedPartitions() {
-        return replay.removedPartitions();
+    /** The partition values of the files that the later commits remove. It reads the checkpoint for those that they leave out. */
+    Set<JsonNode> removedPartitions(TableFolder table) throws IOException {
+        Set<JsonNode> values = new HashSet<>(replay.removedPartitions());
+        Set<FileAction.Key> wanted = replay.removedWithoutValues();
+        for (StoredFile file : wanted.isEmpty() ? List.<StoredFile>of() : checkpointFiles()) {
+            LogFiles.read(table, file, LogFiles.adds(), RowReader.RowGroups.ALL, action -> {
+                JsonNode add = action.path("add");
+                if (add.isObject() && wanted.contains(new FileAction(file.path(), add).key(root))) {
+                    values.add(add.path("partitionValues"));
+                }
+            });
+        }
+        return values;
     }
 
     JsonNode checkpointProtocol() {

@@ -24,6 +24,8 @@ final class Replay {
 
     private final Set<JsonNode> removedPartitions = new HashSet<>();
 
+    private final Set<FileAction.Key> removedWithoutValues = new HashSet<>();
+
     private @Nullable JsonNode protocol;
     private @Nullable JsonNode metadata;
 
@@ -59,6 +61,11 @@ final class Replay {
     /** The partition values of the files that have been removed, as far as these commits give them. */
     Set<JsonNode> removedPartitions() {
         return removedPartitions;
+    }
+
+    /** The removed files of which these commits give no partition values. A removal may leave them out. */
+    Set<FileAction.Key> removedWithoutValues() {
+        return removedWithoutValues;
     }
 
     /** Whether a file has been removed, or added anew. */
@@ -102,6 +109,9 @@ final class Replay {
                 } else {
                     FileAction removed = Objects.requireNonNullElse(added.remove(key), file);
                     removedPartitions.add(removed.action().path("partitionValues"));
+                    if (removed.action().path("partitionValues").isEmpty()) {
+                        removedWithoutValues.add(key);
+                    }
                 }
             }
         }

@@ -91,6 +91,27 @@ class DeltaReadingsTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "date, minValues, 0001-01-01,",
+        "date, minValues, 0000-12-31, outside the years",
+        "date, minValues, -0001-12-31, outside the years",
+        "date, maxValues, 9999-12-31,",
+        "date, maxValues, +10000-01-01, outside the years",
+        "timestamp, minValues, 0000-12-31T16:00:00.000-08:00,",
+        "timestamp, minValues, 1880-01-01T00:00:00.000+09:18:59, standard time",
+        "timestamp, maxValues, 9999-12-31T23:59:59.999-08:00,",
+        "timestamp, maxValues, +10000-01-01T00:00:00.000Z, outside the years"
+    })
+    void aBoundMustHaveAYearThatDeltaRsParses(String type, String side, String bound, String fault) throws Exception {
+        job = Inputs.job(delta.folder, "id int", "body " + type);
+        ObjectNode add = delta.write("SELECT 1 AS id, '2024-01-01'::" + type.replace("stamp", "stamptz") + " AS body");
+        commit("'" + type + "'", withStatistics(add, "{'" + side + "': {'id': 1, 'body': '" + bound + "'}}"));
+        assertReadsBack(fault);
+        job = Inputs.inTable(job, TableSettings.Format.DELTA, List.of(QueryEngine.DELTA_RS));
+        assertReadsBack(null);
+    }
+
+    @ParameterizedTest
     @CsvSource({"float,", "double, bounds"})
     void aWidenedFloatsBoundIsReadAsADouble(String type, String fault) throws Exception {
         job = Inputs.job(delta.folder, "id int", "body float");
@@ -245,8 +266,15 @@ class DeltaReadingsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"7, false,", "a, false, removed file", "a, true, removed file"})
-    void andThatOfARemovedFileUntilACheckpoint(String value, boolean checkpointed, String fault) throws Exception {
+    @CsvSource({
+        "7, false, false,",
+        "a, false, false, removed file",
+        "a, true, true, removed file",
+        "a, true, false, removed file",
+        "7, true, false,"
+    })
+    void andThatOfARemovedFileUntilACheckpoint(String value, boolean checkpointed, boolean repeated, String fault)
+            throws Exception {
         job = Inputs.job(delta.folder, "id int", "body int");
         String partition = "'partitionValues': {'body': '" + value + "'}";
         ObjectNode old = with(delta.write("SELECT 1 AS id"), partition);
@@ -254,6 +282,8 @@ class DeltaReadingsTest {
         ObjectNode removal = remove(old);
         if (checkpointed) {
             delta.checkpoint(".checkpoint.parquet", List.of(protocol(), metadata(COLUMNS, "'body'", ""), old));
+        }
+        if (repeated) {
             removal.withObject("/remove/partitionValues").put("body", value);
         }
         ObjectNode retyped = metadata(COLUMNS.replace("string", "long"), "'body'", "");
