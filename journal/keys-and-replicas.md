@@ -1,0 +1,47 @@
+# Encryption keys and replication
+
+Session 1. Two things can take an archive away while every listing, ETag and lifecycle rule stays the same. A tester (a model) showed both on a mock
+of S3, as `replica_is_released` and `kms_key_gone_before_release`. Nothing here ran on Amazon.
+
+## Replication
+
+S3 Replication copies delete markers if a rule says so, and by default under a rule of the first schema, which has no `Filter`. MinIO can replicate the
+deletion of versions too. So deleting a released source could delete its archive.
+
+| Option | Requests | Why not |
+|---|---|---|
+| Refuse a twin that says `x-amz-replication-status`, as first designed | One for each twin, or a sample | A delete marker goes by the object's name, and not by its bytes or its history. An archive that `aws s3 sync` filled before the rule was made has no such header, and a file rewritten in place is no twin. Both would be lost. |
+| Read every source bucket's rules | One | Every user would need a new right, though most archives have other names than their sources. |
+| **Read the rules only where the folders' names overlap** | Two listings and one request for each such pair | Chosen |
+
+A replica keeps its name, so comparing the two top folders without their buckets is exact, and costs nothing. If they overlap, a worker lists one page of each.
+That spares an archive at a bucket's root, which overlaps every name, and a source that is gone. Only then are the rules read.
+
+- Rules that may not be read refuse. The header cannot stand in for them, for the reason in the table's first row.
+- A store that knows no such request is judged by the header on 16 files. That is only a precaution, since such a store needs `separate-copy` anyway.
+- A source that another job gave up, and that may no longer be listed, is also judged by the header. Otherwise a closed account would stop gates for ever.
+- Tags and priorities can only take objects out of a rule, and are ignored. So a few sound set-ups are refused.
+
+The search for expiry holds an archive against its own sources, so audits and other jobs' homes get the test too. An audit only warns, as it does whenever a
+store leaves a lifetime open. `ReplicaStep` covers the two directions between jobs. Nothing is stored, so earlier verdicts are tested like new ones.
+
+## Keys
+
+A KMS key that is disabled or pending deletion fails every GET, but a plain HEAD still succeeds and names the key. One byte read under each key shows whether it works.
+The hard part is to know the keys, since no listing has them.
+
+| Option | Requests for 22 million files | Verdict |
+|---|---|---|
+| A HEAD for each file | 22 million, or 67 minutes at 5,500 a second | Exact. Every store but Amazon's already gets these for expiry, so there the keys come free. |
+| Record each file's key in the manifest | One for each key | Not built. It needs a new page format and a way through all three read paths, and earlier manifests lack it. `UpdateObjectEncryption` also changes a key without changing the version, so a record can be out of date. |
+| **A sample, and every file if it shows two keys** | About 1,200 if one task has them all, and one more for each hour of writing | Chosen on Amazon |
+
+Each task asks its first 128 files, then 64 for each doubling, and one file of every hour in which any was written. A key comes from a writer's settings or a bucket's
+default, so a repair by another hand or a changed default gets an hour of its own. Two keys suggest one for each tenant, and then every file is asked.
+
+**The sample is not exact.** It misses a key that only a few files have, if they were written in the same hours as the others. `verify` has read those files, so the key must also have
+been disabled since. An audit reads every file, and finds it. Recording the keys would close most of this gap, and the known issues name it.
+
+An object in an archive tier gives no byte, and refusing it would refuse sound archives. So a warm object of the same key is preferred, and otherwise a HEAD asks for
+the checksum, for which Amazon documents that it needs `kms:Decrypt`. A cold object without a checksum proves nothing. Neither does a read that S3 serves from a cached Bucket Key.
+The design also wanted a warning if the source shares the archive's key. That is not built.
