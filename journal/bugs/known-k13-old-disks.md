@@ -10,4 +10,4 @@
 
 **Cost.** A stopped cluster whose work store is wiped or moved without its marks counts as restored.
 
-**Test.** `WorkStoreFaultsTest.disksThatNoMarkVouchesForAreDoubtedOnce`. `OpenRollbacksTest` shows disks and marks that go back together, and is expected to fail.
+**Test.** `WorkStoreFaultsTest.disksThatNoMarkVouchesForAreDoubtedOnce`. Disks and marks that go back together are left to [the clients](../client-checkpoints.md).

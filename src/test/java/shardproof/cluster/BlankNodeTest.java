@@ -28,7 +28,6 @@ import shardproof.cluster.access.Credential;
 import shardproof.cluster.access.RecordedRevocations;
 import shardproof.cluster.http.Routes;
 import shardproof.common.FileTrees;
-import shardproof.common.KnownBug;
 import shardproof.common.Ports;
 
 /** A control node that has lost its folder, among three in this process. The time limit only turns a hang into a failure. */
@@ -155,20 +154,6 @@ class BlankNodeTest {
             vouch(challengeOf(old)).expect(0);
             assertThat(ask(old, Routes.NODE, revoked)).isEqualTo(HTTP_UNAUTHORIZED);
             assertThat(ask(old, Routes.NODE, credentials().of(again.get(1)))).isEqualTo(HTTP_OK);
-        }
-    }
-
-    @Test
-    @KnownBug("a control node whose disk and work store both predate a revocation accepts the revoked node")
-    void norDoesAWorkStoreThatWentBackToo() throws IOException, InterruptedException {
-        revokeAndRestoreAnOldList();
-        Files.delete(notice("c"));
-        Files.write(root.resolve("a/node.revoked"), oldRecord);
-        List<Member> again = onFreePorts();
-
-        try (var _ = start(again.getFirst(), again, root.resolve("a"))) {
-            assertThat(ask(again.getFirst(), Routes.NODE, credentials().of(again.getLast())))
-                    .isNotEqualTo(HTTP_OK);
         }
     }
 

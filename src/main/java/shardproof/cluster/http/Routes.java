@@ -40,7 +40,7 @@ public final class Routes {
      * Takes the place of {@link #API} in what shardproof itself posts, so that a node of another version finds no such path
      * and does nothing. Raise the number whenever a client would misread or pass over a part of another version's replies.
      */
-    private static final String OWN_API = API + "client-2/";
+    private static final String OWN_API = API + "client-3/";
 
     private Routes() {}
 

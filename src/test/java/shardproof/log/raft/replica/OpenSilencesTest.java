@@ -10,10 +10,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import shardproof.common.KnownBug;
-import shardproof.log.Log;
 import shardproof.log.raft.replica.TestCluster.Node;
 
-/** A sound majority that stays silent, and an old cluster that does not. journal/marks-that-cannot-mislead.md says why. */
+/** A sound majority that stays silent. journal/marks-that-cannot-mislead.md says why. */
 @Tag("slow")
 class OpenSilencesTest {
     @TempDir
@@ -60,18 +59,6 @@ class OpenSilencesTest {
                 node.start();
             }
             assertAnswers(cluster, "gives no high-water mark");
-        }
-    }
-
-    @Test
-    @Execution(CONCURRENT)
-    @KnownBug("if all old nodes run on through a recovery and cannot read the work store, they answer reads")
-    void aWholeOldClusterStopsAlthoughItCannotReadTheWorkStore() throws IOException {
-        try (var cluster = started()) {
-            cluster.nodes.forEach(cluster::cutFromStore);
-            SupersededNodesTest.recoverElsewhere(cluster);
-            TestCluster.sleep(12_000);
-            assertThat(SupersededNodesTest.doubt(cluster, Log.Stake.ANSWER)).isPresent();
         }
     }
 

@@ -1,0 +1,67 @@
+# Clients keep checkpoints of the ledger
+
+Session 1
+
+## The problem
+
+A tester (a model) released shard 0 on a cluster, copied the control node's disk and the work store, released shard 1, and put the copies back. The archive then lost shard 1, and `audit` exited with 0.
+No node can tell, since [every byte that it reads is as it once was](marks-that-cannot-mislead.md#what-cannot-be-closed). But the client had made that release, and remembered only the epoch, which a rollback does not change.
+
+The aim: no client passes a gate or an audit on a ledger that lacks an obligation, act or revocation which that client has seen.
+
+## What was built
+
+- The ledger keeps a hash chain for each job (`HashChain`), with a link for each entry that adds an obligation or an act. A bundle carries its job's chain under its signature, and a restore joins the two.
+- A *checkpoint* has the heads of all chains, the revoked names, the numbers of entries and of recoveries, and an HMAC by the deployment's key (`Lineage`).
+- A command shows its saved checkpoints before its first request, and after each reply that somebody may act on (`RollbackGuard`). A genuine one that shows a rollback makes the ledger record a `Recover`.
+- While a saved checkpoint is ahead of the ledger, that account's gates and audits exit with 3. Restoring the latest bundle ends that, and so does deleting the file.
+
+## The first design was too weak
+
+It had one chain for the whole ledger, and a ledger that lacked a link only entered the *restored* state. That state doubts unreleased shards, until a `verify` passes them. So a lost release passes at the second attempt,
+if its source is still there or if it was an increment to a released shard. The refusal has to last until the loss is made good, and something has to say when that is.
+
+| Option | Outcome |
+|---|---|
+| One chain, and the ledger stays closed until an operator overrides it | It needs a new state and a new command. Bundles are per job, so no restore could end it by itself. |
+| The client saves every id that it has seen | Exact, but a request grows by 32 bytes and more for each shard and wave, for ever. |
+| **A chain for each job, and the client refuses** | Built. A bundle that has the link has all before it. The price is that each account which saw the loss must give it up by itself. |
+
+## Telling an ancestor from a fork
+
+| Option | Space | Outcome |
+|---|---|---|
+| A counter | Constant | It misses a fork that has grown past the client. It is kept as a precaution, for lost verdicts and voids, which have no links. |
+| A random id for each term of leadership, like PostgreSQL's timelines | An id for each term, and so for each command with `--state` | It misses a machine that is restored with its memory, and bundles cannot carry it. |
+| The last N links | Constant | A client that was away for longer gets either a false alarm or a false pass. |
+| A Merkle tree | The server still keeps every leaf. | Its proofs help a client that distrusts the server. Ours only forgets. |
+| **Every link, cut to 64 bits** | 19 bytes of JSON for each link | Built. A link stands for at least one obligation or act, whose id alone is longer. Repeated checks, verdicts and audits add none. |
+
+A restore adds no link of its own. Otherwise the client would at once be ahead of the very bundle that it had restored. Two forks therefore leave two heads, as in a version control system, until the next link joins them.
+
+## The other choices
+
+- **A request of its own, and no header.** A header would cost no round trip, but grows with the jobs, must pass through followers, and does nothing for `--state`. A command makes two or three more small reads, and syncs one file if the ledger has changed. We have not timed that.
+- **No false alarm on a sound cluster.** The client reads its files first, the leader confirms its leadership before it compares, and a reply waits until what it shows is settled. A deposed leader therefore compares nothing.
+- **Concurrent commands** need no lock. A file is named after its content, and is deleted only after the ledger has called it superseded and its successor is on disk. The name also shows damage.
+- **Any role may raise the alarm,** since the HMAC shows that this deployment once was further. A signature would cost more, and nobody else needs to test it. A forged or damaged file is dropped with a warning.
+- **The alarm comes once without a list of links.** A ledger with more recoveries than the checkpoint has had one since they parted. So the usual recovery is not followed by a second one when its clients return.
+- **Another deployment** cannot test the HMAC, so it records nothing. It recognises a restored job by its chain's first link, and the client refuses as before. A job of the same name that began anew is not missed.
+- **With `--state`, checkpoints are kept by path,** so that work on a copy raises no alarm in the original. Commands that only read the folder take no part, since the rollback marker in the same home voids their verdicts.
+- **A home that cannot be written** gives a warning, and no refusal. It equals a fresh container, which we cannot refuse either.
+
+## What stays open
+
+- A ledger that goes back together with the client's files, an account that has seen nothing, and an old bundle in a stranger's hands equal a history without the release.
+- A node whose disk and work store predate a revocation equals one whose cluster revoked nobody. A client that saw the revocation now passes nothing on such a ledger, but the node cannot know.
+- Old control nodes that hear nothing of a recovery equal a sound cluster whose store is down. Their clients refuse them once they have seen the new epoch.
+- A lost void or failed audit is noticed only while the ledger has fewer entries than the client saw.
+- A rollback in the moment between a reply and the next exchange is missed, and so is one of a release whose command was killed before that exchange.
+- Chains begin at the upgrade. A new deployment that restores a bundle without any link cannot tell that the job is the one which the client knew.
+- A clone of a cluster with the same credentials is the same cluster to its clients, so using both raises the alarm.
+
+The first three had tests that were expected to fail. No code could pass them without refusing the sound twin, so they are gone, and the manual lists the cases among its limits.
+
+## Tests
+
+`LineageTest` covers forks, forgeries and revocations, and `RolledBackStateTest` the refusals and the ways out. `RolledBackClusterTest` rolls three nodes back with their work store, and pauses leaders under commands that share one folder of checkpoints.
