@@ -10,7 +10,7 @@ a precaution. This entry names that sound twin for each risk in [the manual](../
 | The export differs from the database, with equal counts. | Without `source.database`, only the files and a count are seen. They are also the faithful export of a database that really holds those values. |
 | A release reads a restored copy. | A copy that has been promoted to primary answers alike. Which server the application writes to is recorded on neither. The guarded statements run where the rows are deleted, so they can tell. See [the database's release](database-release.md). |
 | An assumption about a store is false. | No S3 request shows a hidden file, a hidden lifetime, or a gateway that serves one file under two names. That is why the job must state these. See [what a store can hide](what-a-store-can-hide.md). |
-| An endpoint sometimes answers from an older copy. | Every answer may be the copy's, which is what the real store would say had it never changed. Asking again only improves the odds. See [pinned places](pinned-places.md). |
+| An endpoint answers every worker of a gate from an older copy. | Every answer may be the copy's, which is what the real store would say had it never changed. Asking again only improves the odds. See [pinned places](pinned-places.md) and [counting listers](counting-listers.md). |
 | A file changes before a deletion by name, or the archive loses rows later. | The change comes after the last request, so every answer was that of a sound case. The next audit finds a loss in the archive. |
 | An old bundle is audited. | It has the bytes that it had while it was the latest, and its audit by design asks no ledger. |
 | Old control nodes run on through a recovery that uses another work store. | They share nothing with the recovered cluster, so nothing that they can read has changed. See [the lease](epoch-lease.md). |
