@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -49,6 +50,7 @@ class FindingsOnNodesTest extends OnNodes {
         MemoryStore objects = new MemoryStore();
         Place place = new Place("http://store:9000/input");
         moveToBucket(objects, place);
+        site.write("job.yaml", Files.readString(site.path("job.yaml")).replace("assume: [", "assume: [one-store, "));
         WatchedStore store = through(objects, place);
         join("worker", store);
         site.verify();
@@ -124,7 +126,7 @@ class FindingsOnNodesTest extends OnNodes {
 
     @Test
     void aFailedSecondReadOutlivesItsRun() throws IOException {
-        site.write("job.yaml", JOB.replace("archive/workspace={workspace}/", "archive/"));
+        site.write("job.yaml", ONE_STORE_JOB.replace("archive/workspace={workspace}/", "archive/"));
         site.delete(Site.archive(0));
         site.write(
                 "archive/mixed",

@@ -1,0 +1,266 @@
+package shardproof.control;
+
+import shardproof.task.ListingResult;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static shardproof.control.Site.verdicts;
+import static shardproof.reconcile.Verdict.VERIFIED;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.JobStatus;
+import shardproof.api.Request;
+import shardproof.api.UnavailableException;
+import shardproof.common.BadInputException;
+import shardproof.common.Code;
+import shardproof.certificate.Certificate;
+import shardproof.control.WatchedStore.Moment;
+import shardproof.store.PathRange;
+import shardproof.store.Place;
+import shardproof.task.ListingTask;
+import shardproof.task.ProbeTask;
+import shardproof.workstore.MemoryStore;
+
+/** Nothing that permits a deletion rests on one worker's view of a file server, or of an S3 store other than Amazon's. */
+@Tag("slow")
+class SecondWorkerTest extends OnNodes {
+    private final CountDownLatch ended = new CountDownLatch(1);
+
+    @AfterEach
+    void wake() {
+        ended.countDown();
+    }
+
+    @Test
+    void aLoneWorkerGivesVerdictsAndCertificatesButNoPermission() {
+        join("odd", sound);
+
+        JobStatus status = site.verifyAndRelease();
+
+        assertThat(verdicts(status)).containsOnly(VERIFIED);
+        assertThat(status.note()).contains("no shard is released", "only the worker odd");
+        assertRestsOnOne(() -> site.check(0, site.certificate(0)));
+    }
+
+    @Test
+    void theOperatorsWordCountsForItsOwnSideAndCertificatesRepeatIt() throws IOException {
+        join("odd", sound);
+        site.verifyAs(JOB.replace("[separate-copy]", "[separate-copy, one-store]"));
+        assertThatThrownBy(() -> site.release(0, null)).hasMessageContaining("/source/: only the worker odd");
+        sound.takeReads();
+
+        site.verifyAs(ONE_STORE_JOB);
+        assertThat(sound.takeReads()).noneMatch(path -> path.contains("/archive/") || path.contains("/source/"));
+        AtomicInteger listings = new AtomicInteger();
+        sound.always(Moment.BEFORE_LISTING, "/archive/", listings::incrementAndGet);
+
+        assertThat(site.release(0, null).refusal()).isNull();
+        assertThat(listings).hasValue(1);
+        assertThat(Certificate.parse(site.shardState(0).statement()).terms().findValues("assume"))
+                .hasSize(2)
+                .allMatch(assumed -> assumed.toString().contains("one-store"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"paused", "hung", "rejected", "namesake"})
+    void aSecondWorkerThatDoesNotListCountsForNothing(String fault) throws IOException {
+        site.write(LATE, List.of(Row.of(1, 9)));
+        odd.hides = path -> path.endsWith(LATE);
+        join("odd", odd);
+        site.verify();
+        switch (fault) {
+            case "paused" -> beforeWorkersRequest = request -> {
+                if (request instanceof Request.Poll poll && poll.name().equals("sound") && poll.sequence() > 2) {
+                    Uninterruptibles.awaitUninterruptibly(ended);
+                }
+            };
+            case "rejected" -> sound.always(Moment.BEFORE_LISTING, "/", DENY);
+            default -> {}
+        }
+        if (Set.of("paused", "hung").contains(fault)) {
+            sound.always(Moment.BEFORE_LISTING, "/", () -> Uninterruptibles.awaitUninterruptibly(ended));
+        }
+        if (fault.equals("namesake")) {
+            join("odd", odd, "elsewhere");
+        } else {
+            join("sound", sound);
+        }
+
+        assertRestsOnOne(() -> site.release(1, null));
+    }
+
+    @Test
+    void oneAtAWrongEndpointVoidsNothingAndIsNoSecondWorker() throws IOException {
+        MemoryStore objects = new MemoryStore();
+        Place right = new Place("https://store.example");
+        moveToBucket(objects, right);
+        join("odd", through(objects, right));
+        site.verify();
+        String certificate = site.certificate(0);
+        join("astray", through(new MemoryStore(), new Place("https://other.example")));
+
+        assertRestsOnOne(() -> site.check(0, certificate));
+
+        join("sound", through(objects, right));
+        for (int turn = 0; turn < 20; turn++) {
+            assertThat(site.check(0, certificate).refusal()).isNull();
+        }
+        assertThat(verdicts(site.status())).containsOnly(VERIFIED);
+        assertThat(setAside()).containsExactly("astray");
+    }
+
+    @Test
+    void aThirdWorkerStandsInForOneThatHangs() {
+        joinMany("sound", 2, sound);
+        site.verify();
+        AtomicReference<String> hung = new AtomicReference<>();
+        AtomicInteger listings = new AtomicInteger();
+        beforeTask = (worker, task) -> {
+            if (task instanceof ListingTask.ListFiles listing && listing.folder().contains("/archive/")) {
+                hung.compareAndSet(null, listings.incrementAndGet() == 2 ? worker : null);
+                if (worker.equals(hung.get())) {
+                    Uninterruptibles.awaitUninterruptibly(ended);
+                }
+            }
+        };
+        join("third", sound);
+
+        assertThat(site.release(0, null).refusal()).isNull();
+        assertThat(hung.get()).isNotNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"odd", "renamed"})
+    void aWorkerThatRestartsBetweenTheListingsDoesNotCountTwice(String name) {
+        join("odd", odd);
+        site.verify();
+        AtomicInteger reported = new AtomicInteger();
+        beforeWorkersRequest = request -> {
+            if (request instanceof Request.Finish finish) {
+                finish.reports().stream()
+                        .filter(report -> report.result() instanceof ListingResult.Listed)
+                        .forEach(_ -> reported.incrementAndGet());
+            }
+        };
+        CompletableFuture<Void> refused =
+                CompletableFuture.runAsync(() -> assertRestsOnOne(() -> site.release(0, null)), Thread::startVirtualThread);
+        Site.await(() -> reported.get() == 2 && workerStates().getFirst().running() == 0);
+
+        dismissWorkers();
+        join(name, odd);
+
+        refused.join();
+    }
+
+    @Test
+    void twoWorkersListEachRangeOfALargeFolder() throws IOException {
+        for (int file = 0; file < 30_000; file++) {
+            // These folders sort in one way on S3, and in another on a disk.
+            site.write("source/shard=0/t" + List.of("/.", "-1/.", ".2/.").get(file % 3) + file + ".crc", "");
+        }
+        joinMany("sound", 2, sound);
+        site.verify();
+        SetMultimap<String, String> listersByStart = Multimaps.synchronizedSetMultimap(HashMultimap.create());
+        beforeTask = (worker, task) -> {
+            if (task instanceof ListingTask.ListFiles listing && listing.folder().contains("/source/")) {
+                PathRange range = listing.range();
+                listersByStart.put(String.valueOf(range.after()), worker);
+            }
+        };
+
+        assertThat(site.release(0, null).refusal()).isNull();
+
+        assertThat(listersByStart.asMap().values()).hasSizeGreaterThan(1).allMatch(workers -> workers.size() == 2);
+    }
+
+    @Test
+    void theQuestionAboutExpiryNeedsTwoAnswersAsWell() throws IOException {
+        MemoryStore objects = new MemoryStore();
+        Place balancer = new Place("https://store.example");
+        moveToBucket(objects, balancer);
+        join("odd", through(objects, balancer));
+        site.verify();
+        // This one lists like any other.
+        beforeTask = (worker, task) -> {
+            if (worker.equals("sound") && task instanceof ProbeTask.Expiry) {
+                Uninterruptibles.awaitUninterruptibly(ended);
+            }
+        };
+        join("sound", through(objects, balancer));
+
+        assertRestsOnOne(() -> site.release(0, null));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesAProofAtAnotherJobsHome(boolean rewritten) throws IOException {
+        join("odd", odd);
+        join("sound", sound);
+        site.verifyAndRelease();
+        site.delete("source");
+        if (rewritten) {
+            site.write(Site.archive(4), Row.all(4).reversed());
+        }
+        // The next job drops a column from a copy of the rows, and has its own folders on a disk.
+        for (String folder : List.of("copy", "cold")) {
+            site.write(folder + "/all", Row.all(4).subList(0, 2));
+            for (WatchedStore store : List.of(site.store, odd, sound)) {
+                store.places.put(site.path(folder) + "/", new Place("/disk (ext4) on one"));
+            }
+        }
+        site.verifyAs("""
+                name: lossy
+                columns: {workspace: int, id: int, title: string}
+                key: [workspace, id]
+                shards: {count: 1, column: workspace, rule: modulo}
+                source: {path: copy/, uncompared: [body]}
+                archive: {path: cold/, uncompared: [body]}
+                """);
+        assertThat(site.check(0, null).refusal()).isNull();
+
+        sound.hides = path -> path.endsWith(Site.archive(4));
+        for (int turn = 0; turn < 4; turn++) {
+            assertThat(site.check(0, null).code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+        }
+        dismissWorkers();
+        join("odd", odd);
+
+        assertRestsOnOne(() -> site.release(0, null));
+    }
+
+    @Test
+    void andTheLookThatLetsACertifiedJobBeForgotten() {
+        join("odd", odd);
+        site.verify();
+        site.certificate(1);
+
+        assertRestsOnOne(() -> site.call(new Request.Forget("notes")));
+
+        sound.hides = path -> path.endsWith(Site.source(1));
+        join("sound", sound);
+        assertThatThrownBy(() -> site.call(new Request.Forget("notes"))).isInstanceOf(BadInputException.class);
+        sound.hides = _ -> false;
+        site.call(new Request.Forget("notes"));
+    }
+
+    private static void assertRestsOnOne(ThrowingCallable request) {
+        assertThatThrownBy(request)
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContainingAll("only the worker odd", "a second worker", "one-store");
+    }
+}
