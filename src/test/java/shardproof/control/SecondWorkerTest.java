@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import shardproof.task.ListingResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.control.Site.verdicts;
@@ -26,12 +25,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.JobStatus;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
+import shardproof.certificate.Certificate;
 import shardproof.common.BadInputException;
 import shardproof.common.Code;
-import shardproof.certificate.Certificate;
 import shardproof.control.WatchedStore.Moment;
 import shardproof.store.PathRange;
 import shardproof.store.Place;
+import shardproof.task.ListingResult;
 import shardproof.task.ListingTask;
 import shardproof.task.ProbeTask;
 import shardproof.workstore.MemoryStore;
@@ -84,11 +84,12 @@ class SecondWorkerTest extends OnNodes {
         join("odd", odd);
         site.verify();
         switch (fault) {
-            case "paused" -> beforeWorkersRequest = request -> {
-                if (request instanceof Request.Poll poll && poll.name().equals("sound") && poll.sequence() > 2) {
-                    Uninterruptibles.awaitUninterruptibly(ended);
-                }
-            };
+            case "paused" ->
+                beforeWorkersRequest = request -> {
+                    if (request instanceof Request.Poll poll && poll.name().equals("sound") && poll.sequence() > 2) {
+                        Uninterruptibles.awaitUninterruptibly(ended);
+                    }
+                };
             case "rejected" -> sound.always(Moment.BEFORE_LISTING, "/", DENY);
             default -> {}
         }
@@ -131,7 +132,8 @@ class SecondWorkerTest extends OnNodes {
         AtomicReference<String> hung = new AtomicReference<>();
         AtomicInteger listings = new AtomicInteger();
         beforeTask = (worker, task) -> {
-            if (task instanceof ListingTask.ListFiles listing && listing.folder().contains("/archive/")) {
+            if (task instanceof ListingTask.ListFiles listing
+                    && listing.folder().contains("/archive/")) {
                 hung.compareAndSet(null, listings.incrementAndGet() == 2 ? worker : null);
                 if (worker.equals(hung.get())) {
                     Uninterruptibles.awaitUninterruptibly(ended);
@@ -157,8 +159,8 @@ class SecondWorkerTest extends OnNodes {
                         .forEach(_ -> reported.incrementAndGet());
             }
         };
-        CompletableFuture<Void> refused =
-                CompletableFuture.runAsync(() -> assertRestsOnOne(() -> site.release(0, null)), Thread::startVirtualThread);
+        CompletableFuture<Void> refused = CompletableFuture.runAsync(
+                () -> assertRestsOnOne(() -> site.release(0, null)), Thread::startVirtualThread);
         Site.await(() -> reported.get() == 2 && workerStates().getFirst().running() == 0);
 
         dismissWorkers();
@@ -177,7 +179,8 @@ class SecondWorkerTest extends OnNodes {
         site.verify();
         SetMultimap<String, String> listersByStart = Multimaps.synchronizedSetMultimap(HashMultimap.create());
         beforeTask = (worker, task) -> {
-            if (task instanceof ListingTask.ListFiles listing && listing.folder().contains("/source/")) {
+            if (task instanceof ListingTask.ListFiles listing
+                    && listing.folder().contains("/source/")) {
                 PathRange range = listing.range();
                 listersByStart.put(String.valueOf(range.after()), worker);
             }
