@@ -58,7 +58,7 @@ class SecondWorkerTest extends OnNodes {
     }
 
     @Test
-    void theOperatorsWordCountsForItsOwnSideAndCertificatesRepeatIt() throws IOException {
+    void theOperatorsWordCountsForItsOwnSideAndCertificatesRepeatIt() throws Exception {
         join("odd", sound);
         site.verifyAs(JOB.replace("[separate-copy]", "[separate-copy, one-store]"));
         assertThatThrownBy(() -> site.release(0, null)).hasMessageContaining("/source/: only the worker odd");
