@@ -14,7 +14,7 @@ a precaution. This entry names that sound twin for each risk in [the manual](../
 | A file changes before a deletion by name, or the archive loses rows later. | The change comes after the last request, so every answer was that of a sound case. The next audit finds a loss in the archive. |
 | An old bundle is audited. | It has the bytes that it had while it was the latest, and its audit by design asks no ledger. |
 | Old control nodes run on through a recovery that uses another work store. | They share nothing with the recovered cluster, so nothing that they can read has changed. See [the lease](epoch-lease.md). |
-| A ledger is rolled back with its witness or work store. | Everything that the lost commands wrote is gone, so it is the ledger on which they never ran. See [old disks](old-disks.md). |
+| A ledger is rolled back with its witness or work store, and with the client's [checkpoints](client-checkpoints.md). | Everything that the lost commands wrote is gone, so it is the ledger on which they never ran. See [old disks](old-disks.md). |
 | A list of keys is older than a loss elsewhere. | The list was right when `verify` made it, and a saved list cannot be called back. |
 | A moved or rewritten archive is taken for another table. | Once its paths and bytes differ, only names link it to the earlier archive. An unrelated table can have the same column names and status files. See [the gate](the-gate.md). |
 | An owed column lies only in file names, or in unnamed folders that the pattern spells out. | Every sound export has file names and fixed folders too, and nothing marks `eu/` or `7.parquet` as the value of a column. |
