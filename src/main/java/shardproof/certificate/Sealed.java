@@ -1,5 +1,8 @@
 package shardproof.certificate;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
@@ -23,7 +26,8 @@ public final class Sealed {
     private static final byte VERSION = 2;
     private static final int ITERATIONS = 600_000;
     private static final int SALT_END = 1 + 16;
-    private static final int NONCE_END = SALT_END + 12;
+    private static final int NONCE_BYTES = 12;
+    private static final int NONCE_END = SALT_END + NONCE_BYTES;
     private static final int LABEL_END = NONCE_END + 32;
     private static final int TAG_BYTES = 16;
 
@@ -55,6 +59,39 @@ public final class Sealed {
         }
     }
 
+    /** Encrypts under a random secret, which needs no stretching. The result is the nonce, and the ciphertext with its tag. */
+    public static byte[] sealUnder(String secret, byte[] content) {
+        byte[] nonce = new byte[NONCE_BYTES];
+        new SecureRandom().nextBytes(nonce);
+        try {
+            return Bytes.concat(
+                    nonce, aes(Cipher.ENCRYPT_MODE, keyOf(secret), nonce, 0).doFinal(content));
+        } catch (GeneralSecurityException e) {
+            throw new AssertionError("every JDK has AES-GCM", e);
+        }
+    }
+
+    /** Empty unless {@link #sealUnder} has made these bytes with that secret. */
+    public static Optional<byte[]> openUnder(String secret, byte[] sealed) {
+        if (sealed.length < NONCE_BYTES + TAG_BYTES) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(aes(Cipher.DECRYPT_MODE, keyOf(secret), sealed, 0)
+                    .doFinal(sealed, NONCE_BYTES, sealed.length - NONCE_BYTES));
+        } catch (AEADBadTagException e) {
+            return Optional.empty();
+        } catch (GeneralSecurityException e) {
+            throw new AssertionError("every JDK has AES-GCM", e);
+        }
+    }
+
+    private static byte[] keyOf(String secret) {
+        return Hashing.hmacSha256(secret.getBytes(UTF_8))
+                .hashString("shardproof sealed object 1", UTF_8)
+                .asBytes();
+    }
+
     /** The label in hex, which only {@link #open} proves unaltered. */
     public static Optional<String> label(byte[] sealed) throws BadEvidenceException {
         byte[] header = header(sealed);
@@ -78,12 +115,17 @@ public final class Sealed {
         byte[] key = SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
                 .generateSecret(new PBEKeySpec(letters, Arrays.copyOfRange(header, 1, SALT_END), ITERATIONS, 256))
                 .getEncoded();
+        Cipher cipher = aes(mode, key, header, SALT_END);
+        cipher.updateAAD(header, NONCE_END, header.length - NONCE_END);
+        return cipher;
+    }
+
+    private static Cipher aes(int mode, byte[] key, byte[] bytes, int nonceOffset) throws GeneralSecurityException {
         Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
         cipher.init(
                 mode,
                 new SecretKeySpec(key, "AES"),
-                new GCMParameterSpec(TAG_BYTES * Byte.SIZE, header, SALT_END, NONCE_END - SALT_END));
-        cipher.updateAAD(header, NONCE_END, header.length - NONCE_END);
+                new GCMParameterSpec(TAG_BYTES * Byte.SIZE, bytes, nonceOffset, NONCE_BYTES));
         return cipher;
     }
 }

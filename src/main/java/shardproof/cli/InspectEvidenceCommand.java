@@ -26,9 +26,11 @@ import shardproof.certificate.Receipt;
 import shardproof.cli.output.Text;
 import shardproof.common.BadInputException;
 import shardproof.common.Sha256;
+import shardproof.control.custody.export.JobExport;
 import shardproof.evidence.Bundle;
 import shardproof.evidence.EvidenceFolder;
 import shardproof.evidence.SealedExport;
+import shardproof.evidence.SealedObjects;
 import shardproof.manifest.Manifest;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Custody;
@@ -119,9 +121,12 @@ final class InspectEvidenceCommand extends Subcommand {
 
     private void inspect(SealedExport sealed, String key) throws IOException, BadEvidenceException {
         if (passphrase.given()) {
-            Custody owed = sealed.open(passphrase.read(), key).owed();
+            JobExport export = sealed.open(passphrase.read(), key);
+            Custody owed = export.owed();
             say(sealed.file() + ": holds the digests that these certificates commit to");
-            ActVolume.read(owed.actVolumes(), sealed.folder()::find).acts().forEach(this::show);
+            ActVolume.read(owed.actVolumes(), new SealedObjects(sealed.folder(), export)::find)
+                    .acts()
+                    .forEach(this::show);
             for (Act act : owed.acts()) {
                 show(ActRecord.parse(act.statement()));
             }
@@ -145,6 +150,12 @@ final class InspectEvidenceCommand extends Subcommand {
                             audit.passed() ? "passed" : "did NOT pass",
                             audit.at()));
             say("  archive   " + audit.archivePath());
+            say("  VERIFIED  %s of its %s shards"
+                    .formatted(
+                            Text.count(audit.shards().stream()
+                                    .filter(shard -> shard.verdict().equals("VERIFIED"))
+                                    .count()),
+                            Text.count(audit.shards().size())));
             return;
         }
         if (ActRecord.isAct(statement)) {

@@ -94,6 +94,7 @@ public final class Bundle implements AutoCloseable {
             try (FileSystem zip = FileSystems.newFileSystem(draft, Map.of("create", true, "useTempFile", true))) {
                 var folder = new EvidenceFolder(zip.getPath("/"));
                 copyEvidence(export, new EvidenceExport(new ServiceEvidence(api), folder));
+                SealedObjects.sealIn(folder, export);
                 new BundledKeys(folder, export).save(api);
                 var sealed = new SealedExport(folder);
                 sealed.write(export, passphrase);
@@ -173,29 +174,30 @@ public final class Bundle implements AutoCloseable {
             api.call(new Request.ImportNode(export.map()));
         }
         // The service needs the shelved acts to tell whose history is the longer.
-        var _ = ActVolume.read(export.owed().actVolumes(), name -> upload(name, api));
+        var objects = new SealedObjects(folder(), export);
+        var _ = ActVolume.read(export.owed().actVolumes(), name -> upload(objects, name, api));
         Reply.Imported imported;
         try {
             imported = api.call(new Request.Import(Json.bytes(export.withoutMap()), temporary, keyStolen));
         } catch (BadInputException conflict) {
             // A restore that conflicts still adds the obligations, whose gates and audits need their evidence.
-            uploadEvidence(export, api);
+            uploadEvidence(export, objects, api);
             throw conflict;
         }
-        uploadEvidence(export, api);
+        uploadEvidence(export, objects, api);
         return imported;
     }
 
-    private void uploadEvidence(JobExport export, Api api) throws IOException {
+    private void uploadEvidence(JobExport export, SealedObjects objects, Api api) throws IOException {
         var _ = Parallel.map(
-                EvidenceFolder.namedByContentIn(folder().nodes()),
+                List.copyOf(objects.names()),
                 PARALLEL_UPLOADS,
-                node -> upload(node.getFileName().toString(), api).isPresent());
+                name -> upload(objects, name, api).isPresent());
         new BundledKeys(folder(), export).upload(api);
     }
 
-    private Optional<byte[]> upload(String name, Api api) throws IOException {
-        Optional<byte[]> content = folder().find(name);
+    private static Optional<byte[]> upload(SealedObjects objects, String name, Api api) throws IOException {
+        Optional<byte[]> content = objects.find(name);
         content.ifPresent(bytes -> api.call(new Request.ImportNode(bytes)));
         return content;
     }

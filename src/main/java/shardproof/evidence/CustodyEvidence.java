@@ -84,11 +84,12 @@ final class CustodyEvidence {
                     "The bundle lacks parts of the manifests of the shards " + ShardSet.format(List.copyOf(lacking))
                             + ", which can still be audited. Keep any other bundle or export that has those manifests.");
         }
-        if (!ActVolume.read(custody.actVolumes(), folder::find).whole()) {
+        var objects = new SealedObjects(folder, export);
+        if (!ActVolume.read(custody.actVolumes(), objects::find).whole()) {
             warnings.accept("The bundle lacks the signed records of some early erasures, which still count."
                     + " Keep any other bundle that has them.");
         }
-        if (lacksLists(folder)) {
+        if (lacksLists(objects)) {
             warnings.accept(
                     "The bundle lacks some lists of erased rows, which are lost or too large. Its audit fails while such an erasure is half done, and top-ups after its restore wait for those lists.");
         }
@@ -123,12 +124,11 @@ final class CustodyEvidence {
         }
     }
 
-    private boolean lacksLists(EvidenceFolder folder) throws IOException {
+    private boolean lacksLists(SealedObjects objects) throws IOException {
         for (String name : listIndexes(custody)) {
-            if (folder.find(name)
+            if (objects.find(name)
                     .map(ListIndex::parse)
-                    .filter(index -> index.pieces()
-                            .allMatch(piece -> Files.exists(folder.nodes().resolve(piece.name()))))
+                    .filter(index -> index.pieces().allMatch(piece -> objects.has(piece.name())))
                     .isEmpty()) {
                 return true;
             }

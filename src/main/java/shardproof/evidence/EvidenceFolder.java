@@ -124,6 +124,11 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
         return folder.resolve("keys");
     }
 
+    /** Where a bundle has its {@link SealedObjects}. */
+    Path sealed() {
+        return folder.resolve("sealed");
+    }
+
     /** The files that do not have the content which their names state, or the checksum which a ZIP file keeps for them. */
     public SortedSet<Path> damagedFiles() throws IOException {
         SortedSet<Path> damaged = new TreeSet<>();
@@ -134,7 +139,8 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
                 }
             }
         }
-        for (Path file : Iterables.concat(namedByContentIn(nodes()), namedByContentIn(keys()))) {
+        for (Path file :
+                Iterables.concat(namedByContentIn(nodes()), namedByContentIn(keys()), namedByContentIn(sealed()))) {
             if (findNamedByContent(file).isEmpty()) {
                 damaged.add(file);
             }

@@ -44,16 +44,14 @@ class DamagedBundleTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"manifest", "keys"})
+    @ValueSource(strings = {"sealed", "keys"})
     void aTallyOrAKeyIndexIsTestedAlthoughNoCertificateNamesIt(String folder) throws IOException {
         try (FileSystem zip = FileSystems.newFileSystem(bundle);
                 Stream<Path> files = Files.list(zip.getPath(folder))) {
             for (Path file : files.toList()) {
                 byte[] content = Files.readAllBytes(file);
-                if (folder.equals("keys") || Bytes.indexOf(content, ascii("shardproof-tally")) == 0) {
-                    content[content.length - 1] ^= 1;
-                    Files.write(file, content);
-                }
+                content[content.length - 1] ^= 1;
+                Files.write(file, content);
             }
         }
 

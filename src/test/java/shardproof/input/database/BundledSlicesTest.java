@@ -5,12 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import shardproof.common.KnownBug;
 import shardproof.evidence.Bundle;
+import shardproof.evidence.SealedObjects;
 
-class OpenBundledSlicesTest extends OnNotes {
+class BundledSlicesTest extends OnNotes {
     @Test
-    @KnownBug("a bundle shows the keys that bound a table's slices to anyone who lacks its passphrase")
     void theBoundsOfSlicesAreSealed() throws Exception {
         describeSource("");
         certify();
@@ -23,6 +22,10 @@ class OpenBundledSlicesTest extends OnNotes {
             assertThat(bundle.folder().find(receipt().database().slicesSha256()).isPresent())
                     .as("the slices can be read without the passphrase")
                     .isFalse();
+            assertThat(new SealedObjects(bundle.folder(), bundle.export("seven tall ledgers", null))
+                            .find(receipt().database().slicesSha256()))
+                    .isPresent();
+            assertThat(bundle.folder().damagedFiles()).isEmpty();
         }
     }
 }
