@@ -1,5 +1,6 @@
 package shardproof.ledger;
 
+import shardproof.rules.Release;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
@@ -65,12 +66,18 @@ public sealed interface CustodyCommand extends Command
      *
      * @param receipt the statement of a release's receipt; null for a certificate or a check
      * @param replaces the receipt that the certificate has already, if this one is to take its place
+     * @param reading what a release is to record of its source; absent before format 12
      */
     record Grant(
             Obligation obligation,
             long generation,
             @Nullable String receipt,
-            @Nullable String replaces) {}
+            @Nullable String replaces,
+            Release.@Nullable Reading reading) {
+        public Grant(Obligation obligation, long generation, @Nullable String receipt, @Nullable String replaces) {
+            this(obligation, generation, receipt, replaces, null);
+        }
+    }
 
     /** Records what a look at the job's archive has shown. It is stale if the job has another revision by now. */
     @JsonTypeName("Prove")

@@ -1,5 +1,6 @@
 package shardproof.ledger;
 
+import shardproof.rules.Release;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
@@ -64,6 +65,12 @@ public sealed interface VerdictCommand extends Command.OfJob {
     /** Records whether the files of a shard's last release, read together, still give its digest {@code rows}. */
     @JsonTypeName("Reread")
     record Reread(String job, int shard, Digest rows, boolean borneOut) implements VerdictCommand {}
+
+    /** Gives a reading to the last release of each shard that still has the given generation. */
+    @JsonTypeName("ReadReleases")
+    record ReadReleases(String job, List<ReadRelease> shards) implements VerdictCommand {}
+
+    record ReadRelease(int shard, long generation, Release.Reading reading) {}
 
     /** Remembers the shard column's values of source rows that were reported as misplaced, and as archived. */
     @JsonTypeName("Misplaced")

@@ -171,6 +171,14 @@ final class Verdicts {
         }
     }
 
+    void read(int shard, long generation, Release.Reading reading) {
+        ShardState state = shards.get(shard);
+        Release last = state.release();
+        if (last != null && state.generation() == generation) {
+            shards.set(shard, withLastRelease(state, last.withReading(reading)));
+        }
+    }
+
     /** Releases the VERIFIED that stands. Formats 1 and 2 kept no terms. */
     void release(int shard, String receipt, @Nullable Terms terms, Command.Stamp stamp, int version) {
         ShardState state = shards.get(shard);

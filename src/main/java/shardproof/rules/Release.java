@@ -23,6 +23,7 @@ import shardproof.reconcile.Digest;
  * @param borneOut whether all its files gave its digest when they were last read together; null if only a version
  *     before 0.6.0 has done that
  * @param certifiedSince from a bundle, the other rows that the shard had when it was last certified after this release
+ * @param reading the last one that found nothing against its source; null if none is recorded
  */
 public record Release(
         Decision.Basis basis,
@@ -32,7 +33,8 @@ public record Release(
         @Nullable Origin origin,
         @Nullable String firstReceipt,
         @Nullable Boolean borneOut,
-        @Nullable Digest certifiedSince) {
+        @Nullable Digest certifiedSince,
+ @Nullable Reading reading) {
 
     public Release {
         Objects.requireNonNull(basis);
@@ -42,8 +44,11 @@ public record Release(
 
     public Release(
             Decision.Basis basis, String certificate, String receipt, @Nullable Terms terms, @Nullable Origin origin) {
-        this(basis, certificate, receipt, terms, origin, null, null, null);
+        this(basis, certificate, receipt, terms, origin, null, null, null, null);
     }
+
+    /** A {@link Decision#READER} has found no fault in the source, and no trace of an unfinished export, while it had so many of the released data files. */
+    public record Reading(int reader, long dataFiles) {}
 
     /** The envelopes as the releasing deployment signed them, and its public key as PEM. */
     public record Origin(String publicKey, String certificate, String receipt) {
@@ -101,24 +106,28 @@ public record Release(
     }
 
     public Release withTerms(Terms other) {
-        return new Release(basis, certificate, receipt, other, origin, firstReceipt, borneOut, certifiedSince);
+        return new Release(basis, certificate, receipt, other, origin, firstReceipt, borneOut, certifiedSince, reading);
     }
 
     public Release withOrigin(Origin other) {
-        return new Release(basis, certificate, receipt, terms, other, firstReceipt, borneOut, certifiedSince);
+        return new Release(basis, certificate, receipt, terms, other, firstReceipt, borneOut, certifiedSince, reading);
     }
 
     /** The same release under a receipt that licenses more. */
     public Release withReceipt(String wider) {
-        return new Release(basis, certificate, wider, terms, origin, originalReceipt(), borneOut, certifiedSince);
+        return new Release(basis, certificate, wider, terms, origin, originalReceipt(), borneOut, certifiedSince, reading);
     }
 
     public Release withBorneOut(@Nullable Boolean found) {
-        return new Release(basis, certificate, receipt, terms, origin, firstReceipt, found, certifiedSince);
+        return new Release(basis, certificate, receipt, terms, origin, firstReceipt, found, certifiedSince, reading);
+    }
+
+    public Release withReading(Reading last) {
+        return new Release(basis, certificate, receipt, terms, origin, firstReceipt, borneOut, certifiedSince, last);
     }
 
     public Release withCertifiedSince(@Nullable Digest rows) {
-        return new Release(basis, certificate, receipt, terms, origin, firstReceipt, borneOut, rows);
+        return new Release(basis, certificate, receipt, terms, origin, firstReceipt, borneOut, rows, reading);
     }
 
     /** A release that today's reader makes after {@code last}. One that rests on the same digest knows no more of it. */

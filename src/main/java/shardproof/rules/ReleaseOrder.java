@@ -80,7 +80,7 @@ public final class ReleaseOrder {
                 twin.origin(),
                 twin.firstReceipt(),
                 kept.borneOut(),
-                kept.certifiedSince());
+                kept.certifiedSince(), kept.reading());
     }
 
     /** A newer bundle may know of rows that were certified after the release. */

@@ -47,18 +47,6 @@ public record Rereading(
         return unread == null ? null : unread.withReason(until + ": " + unread.reason());
     }
 
-    /**
-     * Whether the traces of an unfinished export are held against a release. Once today's reader has passed its files,
-     * they belong to a later wave.
-     */
-    public static boolean heedsListing(ShardState state) {
-        Decision last = state.decision();
-        return last == null
-                || last.verdict() != Verdict.VERIFIED
-                || last.code() != null
-                || last.reader() < Decision.READER;
-    }
-
     /** Nothing dates such a trace, and an earlier version may have overlooked it. */
     public static Refusal mayBeOfRelease(Refusal unfinished) {
         return unfinished.withReason(

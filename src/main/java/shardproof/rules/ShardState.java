@@ -93,11 +93,32 @@ public record ShardState(
         return standing() != null && Objects.requireNonNull(decision).reader() < Decision.READER;
     }
 
-    /** Whether each run judges the verdict again: one that needs a review, or a VERIFIED whose objection may have gone. */
+    /**
+     * Whether the source has only released files, and no record shows that today's reader has passed them all. Until one does, the
+     * trace of an unfinished export is held against the release. Afterwards it belongs to a later wave.
+     */
+    public boolean hasUnreadRelease() {
+        if (!sourceIsReleased()) {
+            return false;
+        }
+        Release.Reading last = Objects.requireNonNull(release()).reading();
+        return last == null || last.reader() < Decision.READER || last.dataFiles() < listedDataFiles();
+    }
+
+    /** What a reader has read, if it has passed the source as it was last listed. */
+    public Release.Reading readingBy(int reader) {
+        return new Release.Reading(reader, listedDataFiles());
+    }
+
+    private long listedDataFiles() {
+        return Objects.requireNonNullElse(dataFiles, 0L);
+    }
+
+    /** Whether each run judges the verdict again: one that needs a review, or a VERIFIED whose objection may have come or gone. */
     public boolean isProvisional() {
         return needsReview()
                 || (verdict() == Verdict.VERIFIED
-                        && Objects.requireNonNull(decision).code() != null);
+                        && (Objects.requireNonNull(decision).code() != null || hasUnreadRelease()));
     }
 
     /** The certificate's statement, if the shard is VERIFIED now. */

@@ -230,11 +230,11 @@ class FormerStoriesTest {
         assertThat(release(null)).as("beside a later export").isNull();
     }
 
-    @Test
-    @KnownBug("a release of 0.7.0 is no longer held against a staging folder once its source has been seen empty")
-    void norDoesOneWhoseSourceWasAwayAtFirst() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "1-"})
+    void norDoesOneWhoseSourceWasAwayAtFirst(String part) throws IOException {
         open("source-kept");
-        var source = Map.copyOf(Maps.filterKeys(site.store.objects, path -> path.startsWith("s3://example/source/")));
+        var source = Map.copyOf(Maps.filterKeys(site.store.objects, path -> path.startsWith("s3://example/source/" + part)));
         source.keySet().forEach(site.store.objects::remove);
         checkState(release(null) == null);
         site.store.objects.putAll(source);

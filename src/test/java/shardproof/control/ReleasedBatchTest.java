@@ -1,5 +1,8 @@
 package shardproof.control;
 
+import shardproof.ledger.VerdictCommand;
+import shardproof.rules.Decision;
+import shardproof.rules.Release;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.source;
 
@@ -44,11 +47,9 @@ class ReleasedBatchTest extends OnRestores {
         site.append(new Command.AdmitWorker("worker"));
         site.append(new Command.Revoke("worker", new Command.Stamp("operator", "2027-01-07T00:00:00Z")));
         if (!passed) {
-            site.store.always(WatchedStore.Moment.BEFORE_READ, "part-1.parquet", () -> {
-                throw new IOException("access is denied");
-            });
-            site.verify();
-            site.store.behave();
+            var earlier = new Release.Reading(Decision.READER - 1, 2);
+            site.append(new VerdictCommand.ReadReleases(site.job().name(),
+                    List.of(new VerdictCommand.ReadRelease(1, site.shardState(1).generation(), earlier))));
         }
         site.write("source/run-0/_SUCCESS", "");
         if (!own) {

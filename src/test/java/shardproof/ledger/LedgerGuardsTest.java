@@ -104,6 +104,7 @@ class LedgerGuardsTest {
                         "NoteIntact[job, listings]",
                         "Confirm[job, generations, reader, objection]",
                         "Reread[job, shard, rows, borneOut]",
+"ReadReleases[job, shards]",
                         "Doubt[job, cause]",
                         "Resolve[job, doubts]",
                         "Enroll[job, id, shard, files, part]",

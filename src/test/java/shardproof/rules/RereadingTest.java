@@ -79,17 +79,13 @@ class RereadingTest {
 
     @Test
     void aListingCountsUntilTodaysReaderHasPassedTheFiles() {
-        Decision.Basis basis = Samples.basis(ROWS);
-        Decision objected = new Decision(0, 1, VERIFIED, Code.READ_BACK, "a", basis, null, "s", Decision.READER);
+        Release release = Samples.release(Samples.JOB);
 
-        assertThat(heeds(Samples.decision(VERIFIED, basis, "s", Decision.READER)))
-                .isFalse();
-        assertThat(heeds(Samples.decision(VERIFIED, basis, "s", Decision.READER - 1)))
-                .isTrue();
-        assertThat(heeds(Samples.decision(MISMATCH, basis, "s", Decision.READER)))
-                .isTrue();
-        assertThat(heeds(objected)).isTrue();
-        assertThat(Rereading.heedsListing(Samples.pending())).isTrue();
+        assertThat(heeds(release.withReading(new Release.Reading(Decision.READER, 2)))).isFalse();
+        assertThat(heeds(release.withReading(new Release.Reading(Decision.READER, 3)))).isFalse();
+        assertThat(heeds(release.withReading(new Release.Reading(Decision.READER, 1)))).isTrue();
+        assertThat(heeds(release.withReading(new Release.Reading(Decision.READER - 1, 2)))).isTrue();
+        assertThat(heeds(release)).isTrue();
     }
 
     @Test
@@ -127,7 +123,7 @@ class RereadingTest {
         assertThat(again.after(contradicted).borneOut()).isTrue();
     }
 
-    private static boolean heeds(Decision last) {
-        return Rereading.heedsListing(Samples.pending().withDecision(last));
+    private static boolean heeds(Release release) {
+        return Samples.pending().withReleases(List.of(release)).withListing(release.source().files(), null, 2L).hasUnreadRelease();
     }
 }

@@ -68,7 +68,7 @@ record ReleasedFiles(ScanStage sides, int shard, Decision.Source released) {
             boolean allRead = allThere && scans.all().size() == left.size();
             Optional<Refusal> unfinished = Optional.ofNullable(
                             listing.refusals().get(shard))
-                    .filter(listed -> ListingRefusals.mayBeOfOwnExport(listed) && Rereading.heedsListing(state))
+                    .filter(listed -> ListingRefusals.mayBeOfOwnExport(listed) && state.hasUnreadRelease())
                     .filter(listed -> allThere || ListingRefusals.namesStaging(listed));
             Refusal known = unfinished.filter(ListingRefusals::namesOwnBatch).orElse(first(outcomes, Outcome::fault));
             Refusal unread = listing.sourcesListed() || Long.valueOf(0).equals(state.dataFiles())

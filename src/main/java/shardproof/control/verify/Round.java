@@ -102,8 +102,22 @@ final class Round {
     CompletableFuture<Void> run(List<Integer> shards, long listingTicks, boolean needsArchive) {
         scope = Set.copyOf(shards);
         return verify(shards, listingTicks, needsArchive)
-                .thenCompose(done -> hooks.audit())
+                .thenCompose(done -> recordReadings())
+.thenCompose(done -> hooks.audit())
                 .thenCompose(done -> session.disputes.forgetResults());
+    }
+
+    /** Comes after the verdicts, because a verdict is judged again only for as long as its release counts as unread. */
+    private CompletableFuture<Void> recordReadings() {
+        List<VerdictCommand.ReadRelease> passed = new ArrayList<>();
+        for (int shard : settled()) {
+            ShardState then = listing.state().shard(shard);
+            ShardState now = session.state().shard(shard);
+            if (then.hasUnreadRelease() && now.verdict() == Verdict.VERIFIED && Objects.requireNonNull(now.decision()).code() == null) {
+                passed.add(new VerdictCommand.ReadRelease(shard, then.generation(), then.readingBy(Decision.READER)));
+            }
+        }
+        return session.commit(passed, part -> new VerdictCommand.ReadReleases(session.job.name(), part));
     }
 
     private CompletableFuture<Void> verify(List<Integer> shards, long listingTicks, boolean needsArchive) {

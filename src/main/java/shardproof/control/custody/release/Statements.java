@@ -40,7 +40,8 @@ public final class Statements {
                     owed,
                     state.generation(),
                     receipt,
-                    earlier != null && isOutdated(earlier, liveRows, table) ? earlier : null);
+                    earlier != null && isOutdated(earlier, liveRows, table) ? earlier : null,
+ state.readingBy(Objects.requireNonNull(state.decision()).reader()));
         } catch (BadEvidenceException e) {
             throw new IllegalStateException("a certificate in the ledger cannot be read", e);
         }
