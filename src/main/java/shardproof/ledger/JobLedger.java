@@ -1,5 +1,6 @@
 package shardproof.ledger;
 
+import shardproof.job.Locations;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -345,6 +346,9 @@ final class JobLedger {
         for (CustodyCommand.Grant grant : grants) {
             if (admit(grant, stamp)) {
                 granted.add(grant.obligation());
+                if (grant.reading() != null) {
+                    shards.read(grant.obligation().shard(), grant.generation(), grant.reading());
+                }
             }
         }
         custody.owe(granted, waiver);
@@ -415,6 +419,8 @@ final class JobLedger {
             case VerdictCommand.Invalidate command ->
                 command.shards().forEach(shard -> shards.raise(shard, command.cause(), command.stamp()));
             case VerdictCommand.Reread command -> shards.reread(command.shard(), command.rows(), command.borneOut());
+            case VerdictCommand.ReadReleases command ->
+                command.shards().forEach(read -> shards.read(read.shard(), read.generation(), read.reading()));
             case VerdictCommand.NoteMisplaced command -> {
                 return advice.noteMisplaced(command, version) ? Outcome.APPLIED : Outcome.UNMET;
             }
@@ -447,6 +453,11 @@ final class JobLedger {
         if (current && InvalidationRule.movesRows(before, job, moves)) {
             definition.readings++;
             advice.noteMovedRows();
+        }
+        String from = Locations.topFolder(before.archivePath());
+        String to = Locations.topFolder(job.archivePath());
+        if (version >= Entry.CHECKPOINTED && !from.equals(to) && owed().open().stream().anyMatch(each -> !each.isBlank())) {
+            shards.history.addMove(from, to, stamp);
         }
         relocate(job);
         definition.edits += version >= Entry.FENCED ? 1 : 0;

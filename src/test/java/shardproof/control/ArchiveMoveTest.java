@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import shardproof.api.Event;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -44,6 +45,8 @@ class ArchiveMoveTest extends OnRestores {
         writeBackup();
 
         assertThat(Site.verdicts(verifyIn("backup", true))).containsOnly(Verdict.VERIFIED);
+        assertThat(events()).filteredOn(event -> event.what().equals("MOVED")).map(Event::cause)
+                .containsExactly("from " + site.path("archive") + "/ to " + site.path("backup") + "/");
     }
 
     @ParameterizedTest
