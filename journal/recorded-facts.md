@@ -22,8 +22,10 @@ or an earlier reader's, or the source now has more files, its verdict is judged 
 ## A lost top-up's verdict
 
 A build between 0.7.0 and 0.8.0 could give a shard whose top-up was lost a verdict about its earlier source, and that verdict outlasted the upgrade.
-The plan was to void every verdict of a shard with an acceptance. That proved needless. Every release from before the upgrade lacks a reading, so its
-verdict is judged again, and the review voids one whose source differs. Sound verdicts and their certificates stand.
+The plan was to void every verdict of a shard with an acceptance. I guessed that this was needless, since every release from before the upgrade
+lacks a reading and so is judged again. A state that the old build had made proved me wrong: the review took the released source from the very verdict that it was to
+test. While a release is unread, the review now starts from that release's own source, and voids a verdict about an earlier one. That was still not enough if the wrong
+verdict had passed the gate, because its obligation came after the last release and lent that source again. So the files of an earlier obligation are never lent. Sound verdicts and their certificates stand.
 
 ## A renamed source in a home
 

@@ -1,12 +1,12 @@
 package shardproof.ledger;
 
-import shardproof.rules.Release;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.Job;
+import shardproof.rules.Release;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.AuditReport;
 import shardproof.rules.custody.Obligation;

@@ -1,6 +1,5 @@
 package shardproof.ledger;
 
-import shardproof.job.Locations;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.api.Event;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
+import shardproof.job.Locations;
 import shardproof.ledger.upgrade.FormerOrders;
 import shardproof.ledger.upgrade.Migration;
 import shardproof.ledger.upgrade.OldJob;
@@ -456,7 +456,9 @@ final class JobLedger {
         }
         String from = Locations.topFolder(before.archivePath());
         String to = Locations.topFolder(job.archivePath());
-        if (version >= Entry.CHECKPOINTED && !from.equals(to) && owed().open().stream().anyMatch(each -> !each.isBlank())) {
+        if (version >= Entry.CHECKPOINTED
+                && !from.equals(to)
+                && owed().open().stream().anyMatch(each -> !each.isBlank())) {
             shards.history.addMove(from, to, stamp);
         }
         relocate(job);

@@ -1,6 +1,5 @@
 package shardproof.ledger;
 
-import shardproof.rules.Release;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.reconcile.Digest;
 import shardproof.rules.Decision;
+import shardproof.rules.Release;
 import shardproof.rules.custody.Proofs;
 
 /** Gives, confirms or voids a job's verdicts. */

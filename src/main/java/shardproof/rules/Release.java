@@ -34,7 +34,7 @@ public record Release(
         @Nullable String firstReceipt,
         @Nullable Boolean borneOut,
         @Nullable Digest certifiedSince,
- @Nullable Reading reading) {
+        @Nullable Reading reading) {
 
     public Release {
         Objects.requireNonNull(basis);
@@ -115,7 +115,8 @@ public record Release(
 
     /** The same release under a receipt that licenses more. */
     public Release withReceipt(String wider) {
-        return new Release(basis, certificate, wider, terms, origin, originalReceipt(), borneOut, certifiedSince, reading);
+        return new Release(
+                basis, certificate, wider, terms, origin, originalReceipt(), borneOut, certifiedSince, reading);
     }
 
     public Release withBorneOut(@Nullable Boolean found) {

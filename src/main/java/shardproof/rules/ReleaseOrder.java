@@ -80,7 +80,8 @@ public final class ReleaseOrder {
                 twin.origin(),
                 twin.firstReceipt(),
                 kept.borneOut(),
-                kept.certifiedSince(), kept.reading());
+                kept.certifiedSince(),
+                kept.reading());
     }
 
     /** A newer bundle may know of rows that were certified after the release. */

@@ -100,7 +100,8 @@ public final class ReleaseRule {
             return new Refusal(decision.code(), Objects.requireNonNull(decision.reason()));
         }
         if (state.hasUnreadRelease()) {
-            return new Refusal(Code.VERIFY_AGAIN, "this version has not read the released files that are there now; run verify");
+            return new Refusal(
+                    Code.VERIFY_AGAIN, "this version has not read the released files that are there now; run verify");
         }
         long exported = source.exportedRows().count();
         if (facts.liveRows() != null && facts.liveRows() != exported) {

@@ -7,7 +7,6 @@ import shardproof.common.Refusal;
 import shardproof.job.Job;
 import shardproof.job.SideSettings;
 import shardproof.reconcile.Digest;
-import shardproof.reconcile.Verdict;
 import shardproof.row.Column;
 
 /**

@@ -14,7 +14,11 @@ import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.certificate.ActRecord;
 import shardproof.common.Code;
+import shardproof.ledger.Command;
+import shardproof.ledger.VerdictCommand;
 import shardproof.reconcile.Verdict;
+import shardproof.rules.Decision;
+import shardproof.rules.Release;
 
 /** What {@code erase --gone} must not give up: the source's copy of lost rows, and tenants that were not named. */
 class AcceptedLossTest extends OnErasures {
@@ -203,6 +207,43 @@ class AcceptedLossTest extends OnErasures {
         site.verify();
         assertThat(site.release(0, null).refusal()).isNull();
         assertThat(site.deletable(0)).hasSize(afterAnother ? 2 : 1);
+    }
+
+    @Test
+    void anEarlierVersionsVerdictAboutTheEarlierSourceDoesNotStand() throws Exception {
+        certifyAndRelease();
+        Decision first = site.shardState(0).decision();
+        site.delete("source");
+        passes();
+        writeLate(3, 4);
+        certifyAndRelease();
+        site.delete(archive(3) + "-4");
+        accept(false);
+        site.verify();
+        String job = site.job().name();
+        var stamp = new Command.Stamp("operator", "2027-01-07T00:00:00Z");
+        site.append(new VerdictCommand.Invalidate(job, List.of(0), "an earlier version decides", stamp));
+        long generation = site.shardState(0).generation();
+        site.append(new VerdictCommand.Decide(
+                job,
+                List.of(new Decision(
+                        0,
+                        generation,
+                        Verdict.VERIFIED,
+                        null,
+                        null,
+                        first.basis(),
+                        null,
+                        first.statement(),
+                        Decision.READER)),
+                stamp));
+        assertThat(site.check(0, null).refusal()).isNull();
+        site.append(new VerdictCommand.ReadReleases(
+                job, List.of(new VerdictCommand.ReadRelease(0, generation, new Release.Reading(0, 0)))));
+
+        assertThat(site.check(0, null).code()).isEqualTo(Code.VERIFY_AGAIN);
+        site.verify();
+        assertThat(site.check(0, null).code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import shardproof.api.Event;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.Event;
 import shardproof.api.JobStatus;
 import shardproof.api.Request;
 import shardproof.common.BadInputException;
@@ -45,7 +45,9 @@ class ArchiveMoveTest extends OnRestores {
         writeBackup();
 
         assertThat(Site.verdicts(verifyIn("backup", true))).containsOnly(Verdict.VERIFIED);
-        assertThat(events()).filteredOn(event -> event.what().equals("MOVED")).map(Event::cause)
+        assertThat(events())
+                .filteredOn(event -> event.what().equals("MOVED"))
+                .map(Event::cause)
                 .containsExactly("from " + site.path("archive") + "/ to " + site.path("backup") + "/");
     }
 

@@ -234,7 +234,8 @@ class FormerStoriesTest {
     @ValueSource(strings = {"", "1-"})
     void norDoesOneWhoseSourceWasAwayAtFirst(String part) throws IOException {
         open("source-kept");
-        var source = Map.copyOf(Maps.filterKeys(site.store.objects, path -> path.startsWith("s3://example/source/" + part)));
+        var source =
+                Map.copyOf(Maps.filterKeys(site.store.objects, path -> path.startsWith("s3://example/source/" + part)));
         source.keySet().forEach(site.store.objects::remove);
         checkState(release(null) == null);
         site.store.objects.putAll(source);

@@ -1,8 +1,5 @@
 package shardproof.control;
 
-import shardproof.ledger.VerdictCommand;
-import shardproof.rules.Decision;
-import shardproof.rules.Release;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.source;
 
@@ -14,6 +11,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.common.Code;
 import shardproof.ledger.Command;
+import shardproof.ledger.VerdictCommand;
+import shardproof.rules.Decision;
+import shardproof.rules.Release;
 
 class ReleasedBatchTest extends OnRestores {
     @Test
@@ -48,7 +48,8 @@ class ReleasedBatchTest extends OnRestores {
         site.append(new Command.Revoke("worker", new Command.Stamp("operator", "2027-01-07T00:00:00Z")));
         if (!passed) {
             var earlier = new Release.Reading(Decision.READER - 1, 2);
-            site.append(new VerdictCommand.ReadReleases(site.job().name(),
+            site.append(new VerdictCommand.ReadReleases(
+                    site.job().name(),
                     List.of(new VerdictCommand.ReadRelease(1, site.shardState(1).generation(), earlier))));
         }
         site.write("source/run-0/_SUCCESS", "");

@@ -1,8 +1,6 @@
 package shardproof.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static shardproof.reconcile.Verdict.MISMATCH;
-import static shardproof.reconcile.Verdict.VERIFIED;
 import static shardproof.rules.Samples.EXPORT;
 import static shardproof.rules.Samples.ROWS;
 
@@ -81,10 +79,14 @@ class RereadingTest {
     void aListingCountsUntilTodaysReaderHasPassedTheFiles() {
         Release release = Samples.release(Samples.JOB);
 
-        assertThat(heeds(release.withReading(new Release.Reading(Decision.READER, 2)))).isFalse();
-        assertThat(heeds(release.withReading(new Release.Reading(Decision.READER, 3)))).isFalse();
-        assertThat(heeds(release.withReading(new Release.Reading(Decision.READER, 1)))).isTrue();
-        assertThat(heeds(release.withReading(new Release.Reading(Decision.READER - 1, 2)))).isTrue();
+        assertThat(heeds(release.withReading(new Release.Reading(Decision.READER, 2))))
+                .isFalse();
+        assertThat(heeds(release.withReading(new Release.Reading(Decision.READER, 3))))
+                .isFalse();
+        assertThat(heeds(release.withReading(new Release.Reading(Decision.READER, 1))))
+                .isTrue();
+        assertThat(heeds(release.withReading(new Release.Reading(Decision.READER - 1, 2))))
+                .isTrue();
         assertThat(heeds(release)).isTrue();
     }
 
@@ -124,6 +126,9 @@ class RereadingTest {
     }
 
     private static boolean heeds(Release release) {
-        return Samples.pending().withReleases(List.of(release)).withListing(release.source().files(), null, 2L).hasUnreadRelease();
+        return Samples.pending()
+                .withReleases(List.of(release))
+                .withListing(release.source().files(), null, 2L)
+                .hasUnreadRelease();
     }
 }

@@ -126,8 +126,12 @@ public final class ReleasedShard {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         // The released files may have been verified again, under an edited job, before they were deleted.
-        Decision.Source source =
+        Decision.Source verified =
                 Objects.requireNonNullElse(state.standing(), basis).source();
+        // An earlier version's verdict may be about an earlier source, whose files would then be read in place of
+        // these.
+        Decision.Source source =
+                state.hasUnreadRelease() && !verified.files().equals(released.files()) ? released : verified;
         String difference = digestApplies() ? otherExport(source, layout) : "other columns or another key";
         if (difference == null) {
             return CompletableFuture.completedFuture(Optional.of(new StandIn(source, null)));

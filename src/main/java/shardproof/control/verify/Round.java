@@ -103,7 +103,7 @@ final class Round {
         scope = Set.copyOf(shards);
         return verify(shards, listingTicks, needsArchive)
                 .thenCompose(done -> recordReadings())
-.thenCompose(done -> hooks.audit())
+                .thenCompose(done -> hooks.audit())
                 .thenCompose(done -> session.disputes.forgetResults());
     }
 
@@ -113,7 +113,9 @@ final class Round {
         for (int shard : settled()) {
             ShardState then = listing.state().shard(shard);
             ShardState now = session.state().shard(shard);
-            if (then.hasUnreadRelease() && now.verdict() == Verdict.VERIFIED && Objects.requireNonNull(now.decision()).code() == null) {
+            if (then.hasUnreadRelease()
+                    && now.verdict() == Verdict.VERIFIED
+                    && Objects.requireNonNull(now.decision()).code() == null) {
                 passed.add(new VerdictCommand.ReadRelease(shard, then.generation(), then.readingBy(Decision.READER)));
             }
         }

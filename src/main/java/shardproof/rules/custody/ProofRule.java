@@ -84,13 +84,26 @@ public final class ProofRule {
         List<Obligation> open = custody.open(verdict.shard());
         Obligation last = Streams.findLast(open.stream().filter(owed -> owed.kind() == Obligation.Kind.RELEASE))
                 .orElse(null);
+        // An earlier version could certify the files of an earlier record again, after the last release.
+        boolean superseded = last != null
+                && !haveSameFiles(last, verdict)
+                && open.subList(0, open.indexOf(last)).stream().anyMatch(earlier -> haveSameFiles(earlier, verdict));
         return last == null
-                || custody
-                        .lineage(open.stream()
-                                .filter(owed -> owed.hasRowsOf(last) || open.indexOf(owed) > open.indexOf(last))
-                                .toList())
-                        .stream()
-                        .anyMatch(later -> Objects.equals(later.basis(), verdict.basis()));
+                || (!superseded
+                        && custody
+                                .lineage(open.stream()
+                                        .filter(owed -> owed.hasRowsOf(last) || open.indexOf(owed) > open.indexOf(last))
+                                        .toList())
+                                .stream()
+                                .anyMatch(later -> Objects.equals(later.basis(), verdict.basis())));
+    }
+
+    private static boolean haveSameFiles(Provable one, Provable other) {
+        Decision.Basis first = one.basis();
+        Decision.Basis second = other.basis();
+        return first != null
+                && second != null
+                && first.source().files().equals(second.source().files());
     }
 
     /** The verdicts of a lineage whose keys are worth a look, the likeliest first. */
