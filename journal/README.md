@@ -3,7 +3,7 @@
 Each entry records one decision: the problem, the options with their numbers, and what failed. Entries are not rewritten when the
 product changes, so this index marks those that a later one has replaced. [The manual](../docs) describes today's product.
 
-[`bugs/`](bugs) has a note on each bug. Many of the fixes up to 0.6.0 have given way to the rules in the first two sections.
+[`bugs/`](bugs/README.md) has a note on each bug, with an index by package. Many of the fixes up to 0.6.0 have given way to the rules in the first two sections.
 
 ## Custody: releases, audits and restores
 
@@ -231,6 +231,8 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Do the tests notice a missing defence?](mutation-testing.md)
 - [The whole suite on two cores](two-cores.md)
 - [The fast tier](fast-tier.md)
+- [Compiling only what has changed](changed-files.md)
+- [Verification below custody](verification-below-custody.md)
 - [The time of the whole suite](time-of-ci.md)
 - [The generator computes rows and never stores them](generator.md)
 - [A test store for 7 million directories](a-store-for-7-million.md)

@@ -33,6 +33,12 @@ class ReleaseArchiveTest {
             assertThat(files.map(file -> file.getFileName().toString()))
                     .noneMatch(name -> name.startsWith("hadoop") || name.contains("spark"));
         }
+        String licences = Files.readString(home.resolve("THIRD-PARTY.txt"));
+        assertThat(licences).contains("LGPL").doesNotContain("hadoop-client", "junit");
+        assertThat(home.resolve("lib").toFile().list())
+                .filteredOn(name -> name.endsWith(".jar") && !name.equals("shardproof.jar"))
+                .isNotEmpty()
+                .allSatisfy(jar -> assertThat(licences).contains(":" + jar.replaceFirst("-\\d+\\..*", "") + ":"));
         for (String page : List.of("docs/walk-through.md", "docs/stores.md", "docs/tables.md")) {
             assertThat(TOOL.matcher(Files.readString(home.resolve(page)))
                             .results()
