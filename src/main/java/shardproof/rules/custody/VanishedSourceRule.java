@@ -1,10 +1,14 @@
 package shardproof.rules.custody;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.job.Job;
 import shardproof.reconcile.Digest;
+import shardproof.rules.Bindings;
+import shardproof.rules.Release;
 import shardproof.rules.ShardState;
 
 /**
@@ -63,6 +67,19 @@ public final class VanishedSourceRule {
     public static boolean hadRows(ShardState state) {
         ShardState.Verified verified = state.verified();
         return verified != null && (verified.rows() == null || verified.rows().count() > 0);
+    }
+
+    /**
+     * Whether another job's release of the same shard is of this job's source, and holds the same archive to the same rows.
+     * It accounts for the source if it also has every file that was VERIFIED here.
+     */
+    public static boolean isOfSameSource(Job own, int shard, Job other, Release release) {
+        String path = own.sources().get(shard).path();
+        return path != null
+                && path.equals(release.source().export().path())
+                && own.archivePath().equals(other.archivePath())
+                && Objects.equals(own.range(), other.range())
+                && Bindings.ofPlacing(own).equals(Bindings.ofPlacing(other));
     }
 
     /** For a source that {@link #mustBeSeen}; null if it is in place. */

@@ -10,7 +10,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
@@ -18,15 +17,19 @@ import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.ListingSnapshot;
 import shardproof.control.tasks.Session;
+import shardproof.job.FileRole;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
+import shardproof.rules.PlaceRule;
+import shardproof.rules.Release;
 import shardproof.rules.ShardState;
 import shardproof.rules.custody.AuditReport;
 import shardproof.rules.custody.AuditRule;
 import shardproof.rules.custody.VanishedSourceRule;
 import shardproof.rules.custody.VanishedSourceRule.Listed;
 import shardproof.rules.custody.VanishedSourceRule.Watched;
+import shardproof.store.Place;
 import shardproof.task.ManifestTask;
 
 /**
@@ -83,12 +86,48 @@ public record VanishedSources(JobState kept) {
 
     CompletableFuture<SortedMap<Integer, Refusal>> find(Session session, ListingSnapshot listing) {
         SortedMap<Integer, Refusal> found = new TreeMap<>();
+        List<JobState> others =
+                kept.temporary() ? List.of() : session.ledger.others(kept.job().name());
         return Futures.each(
                         sources().values(),
-                        source -> listed(session, listing, source)
-                                .thenAccept(listed -> Stream.ofNullable(VanishedSourceRule.refusal(listed))
-                                        .forEach(refusal -> found.put(source.shard(), refusal))))
+                        source -> listed(session, listing, source).thenCompose(listed -> {
+                            Refusal refusal = VanishedSourceRule.refusal(listed);
+                            return refusal == null
+                                    ? Futures.done()
+                                    : isReleasedBy(others, session, source).thenAccept(released -> {
+                                        if (!released) {
+                                            found.put(source.shard(), refusal);
+                                        }
+                                    });
+                        }))
                 .thenApply(done -> found);
+    }
+
+    /** Then the ledger has forgotten nothing, and the other job's audit tests the rows. A lost manifest shows nothing. */
+    private CompletableFuture<Boolean> isReleasedBy(List<JobState> others, Session session, Watched source) {
+        int shard = source.shard();
+        List<Release> releases = others.stream()
+                .filter(other ->
+                        shard < Math.min(kept.job().shardCount(), other.job().shardCount()))
+                .filter(other -> placesOf(other, shard).equals(placesOf(kept, shard)))
+                .flatMap(other -> other.shard(shard).releases().stream()
+                        .filter(release -> VanishedSourceRule.isOfSameSource(kept.job(), shard, other.job(), release)))
+                .toList();
+        String verified = source.manifest();
+        if (verified == null) {
+            return completedFuture(!releases.isEmpty());
+        }
+        return Futures.each(releases, release -> {
+                    var diff = ManifestTask.Diff.ofNodes(
+                            verified, release.basis().manifest(), null, ManifestTask.Diff.Scope.FIRST_LOSS);
+                    return TaskFailures.ignore(session.run(diff).thenApply(found -> !found.anyLoss()), false);
+                })
+                .thenApply(covering -> covering.contains(true));
+    }
+
+    private static List<List<Place>> placesOf(JobState job, int shard) {
+        var places = new PlaceRule(job.job(), job.pins());
+        return List.of(places.of(shard), places.of(FileRole.ARCHIVE));
     }
 
     private CompletableFuture<Listed> listed(Session session, ListingSnapshot listing, Watched source) {

@@ -1,0 +1,86 @@
+package shardproof.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.control.Site.verdicts;
+import static shardproof.reconcile.Verdict.MISMATCH;
+import static shardproof.reconcile.Verdict.REFUSED;
+import static shardproof.reconcile.Verdict.VERIFIED;
+
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.JobStatus;
+import shardproof.api.Reply;
+import shardproof.api.Request;
+import shardproof.common.Code;
+
+/** Two jobs on the same files, of which one releases a source that the other has only verified. */
+class TwinAuditTest extends OnSite {
+    private static final String TWIN = Site.JOB.replace("name: notes", "name: twin");
+
+    @BeforeEach
+    void certifyAnotherShard() throws IOException {
+        site.verifyAs(TWIN);
+        site.certificate(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"source/shard=1", "source/shard=1/part-1.parquet"})
+    void anotherJobsReleaseAccountsForASourceThatIsGone(String deleted) throws IOException {
+        site.writeBoth(7, Row.all(7));
+        releaseAs(Site.JOB);
+        site.delete(deleted);
+
+        assertThat(verdicts(audit(TWIN))).containsExactly(VERIFIED);
+        site.verifyAs(TWIN);
+        assertThat(verdicts(audit(TWIN))).containsExactly(VERIFIED);
+
+        site.delete(Site.archive(1));
+        assertThat(verdicts(audit(Site.JOB))).containsExactly(MISMATCH);
+    }
+
+    @Test
+    void butNotForAFileThatWentBeforeIt() throws IOException {
+        site.delete(Site.source(1));
+        site.delete(Site.archive(1));
+        releaseAs(Site.JOB);
+
+        assertUnaccounted();
+    }
+
+    @Test
+    void norDoesAReleaseOfFewerRows() throws IOException {
+        releaseAs(Site.JOB + "range: {column: id, before: 2}\n");
+        site.delete("source/shard=1");
+
+        assertUnaccounted();
+    }
+
+    @Test
+    void norDoesAVerdict() throws IOException {
+        site.verifyAs(Site.JOB);
+        site.delete("source/shard=1");
+
+        assertUnaccounted();
+    }
+
+    private void assertUnaccounted() throws IOException {
+        JobStatus audited = audit(TWIN);
+        assertThat(verdicts(audited)).containsExactly(VERIFIED, REFUSED);
+        assertThat(audited.shards().getLast().code()).isEqualTo(Code.UNACCOUNTED);
+    }
+
+    private void releaseAs(String job) throws IOException {
+        site.verifyAs(job);
+        assertThat(site.release(1, null).refusal()).isNull();
+    }
+
+    private JobStatus audit(String job) throws IOException {
+        site.write("job.yaml", job);
+        Reply.Auditing audit = site.call(new Request.Audit(site.job(), null, null, false));
+        site.finish(audit.run());
+        return site.call(new Request.Status(audit.job().name(), null, null, false));
+    }
+}
