@@ -5,7 +5,6 @@ import static shardproof.control.Site.archive;
 import static shardproof.control.Site.source;
 
 import com.google.common.collect.Lists;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +104,7 @@ class ErasureTest extends OnErasures {
     }
 
     @Test
-    void theSelectorLiesOnlyInScratchAndGoesWhenItsErasureEnds() throws Exception {
+    void noSelectedValueOutlastsTheCommand() throws Exception {
         releaseAll();
         Selection rows = setting(matching("body", "body 3/2"), "body", null);
         assertThat(ask(rows, false, true).act().rows()).isEqualTo(1);
@@ -116,7 +115,7 @@ class ErasureTest extends OnErasures {
 
         erase(rows);
         passes(1);
-        assertThat(holding("body 3/2")).singleElement().asString().contains("/scratch/");
+        assertThat(holding("body 3/2")).isEmpty();
         site.write(archive(3), List.of(Row.of(3, 1), Row.of(3, 2).withBody(null), Row.of(3, 3)));
         site.verify();
 
@@ -136,20 +135,22 @@ class ErasureTest extends OnErasures {
         assertThat(erase(tenants(1)).rows()).isEqualTo(3);
     }
 
-    @Test
-    void erasuresWhoseOrderWouldMatterCannotBeOpenTogether() throws Exception {
-        releaseAll();
-        erase(setting(tenants(3), "body", null));
+@Test
+void aRedactionSharesNoRowWithAnotherOpenErasure() throws Exception {
+ releaseAll();
+ erase(setting(tenants(3), "body", null));
+ erase(tenants(1));
+ site.write(archive(3), Lists.transform(Row.range(3, 1, 3), row -> row.id() < 3 ? row.withBody(null) : row));
 
-        assertThat(ask(matching("body", "body 0/1"), false, false).code()).isEqualTo(Code.ERASURE_OPEN);
-        assertThat(ask(setting(tenants(0), "body", "x"), false, false).code()).isEqualTo(Code.ERASURE_OPEN);
-        erase(setting(tenants(3, 4), "body", null));
-        erase(matching("title", "title 1"));
-        assertThat(ask(setting(tenants(0), "title", null), false, false).code()).isEqualTo(Code.ERASURE_OPEN);
+ for (Selection shared : List.of(tenants(3), matching("id", 1), setting(tenants(3, 4), "body", null), setting(idsBefore(2), "title", "x"), setting(tenants(1), "body", null))) {
+  assertThat(ask(shared, false, true).code()).isEqualTo(Code.ERASURE_OPEN);
+  assertThat(ask(shared, false, false).code()).isEqualTo(Code.ERASURE_OPEN);
+ }
+ erase(matching("body", "body 0/1", "body 1/1"));
+ erase(setting(tenants(4), "body", "x"));
 
-        site.write(archive(3), List.of(Row.of(3, 1).withBody(null), Row.of(3, 2).withBody(null), Row.of(3, 3)));
-        passes(1, 4, 6);
-    }
+ passes(1, 3, 2, 3);
+}
 
     @Test
     void aWithdrawnErasureGivesUpNothing() throws Exception {
@@ -306,7 +307,7 @@ class ErasureTest extends OnErasures {
     }
 
     @Test
-    void aBundleCarriesRemaindersAndTalliesButNoSelector() throws Exception {
+    void aBundleCarriesRemaindersTalliesAndLists() throws Exception {
         releaseAll();
         passes();
         erase(tenants(3));
@@ -315,8 +316,9 @@ class ErasureTest extends OnErasures {
 
         assertThat(auditor.findings(bundle)).isEqualTo(PASSED);
         site.write(archive(3), Row.range(3, 1, 1));
-        assertThat(auditor.findings(bundle)).startsWith("0 released-rows-differ");
-        site.delete(archive(3));
+        assertThat(auditor.findings(bundle)).isEqualTo(PASSED);
+site.write(archive(3), Row.range(3, 4, 4));
+assertThat(auditor.findings(bundle)).startsWith("0 released-rows-differ"); site.delete(archive(3));
         assertThat(auditor.findings(bundle)).isEqualTo(PASSED);
 
         site.close();
@@ -346,22 +348,7 @@ class ErasureTest extends OnErasures {
         assertThat(audit().lastAudit().passed()).isEqualTo(!withdrawn);
     }
 
-    @Test
-    void anErasureWhoseSelectorIsLostCanBeAnnouncedAgain() throws Exception {
-        releaseAll();
-        Selection rows = setting(tenants(3), "body", "taken out");
-        erase(rows);
-        site.write(archive(3), List.of(Row.of(3, 1).withBody("taken out"), Row.of(3, 2), Row.of(3, 3)));
-        Files.delete(holding("taken out").getFirst());
-        assertThat(audit().erasures()).map(JobStatus.OpenErasure::rowsLeft).containsOnlyNulls();
 
-        erase(rows);
-
-        assertThat(new Auditor(site).findings()).isEqualTo(PASSED);
-        assertThat(new Auditor(site).findings()).isEqualTo(PASSED);
-        site.write(archive(3), Lists.transform(Row.all(3), row -> row.withBody("taken out")));
-        passes();
-    }
 
     @Test
     void aListSaysThatMissingKeysMayHaveBeenErased() throws Exception {
@@ -474,8 +461,9 @@ class ErasureTest extends OnErasures {
 
         erase(tenants(3));
 
-        assertThat(site.counter("filesRead") - before).isEqualTo(2);
-    }
+        // The changed file is scanned. The tenant's file is read for its sums, and for its list.
+assertThat(site.counter("filesRead") - before).isEqualTo(3);
+}
 
     @Test
     void anErasureReachesAJobThatDoesNotCompareItsColumns() throws Exception {
@@ -516,20 +504,16 @@ class ErasureTest extends OnErasures {
         passes();
     }
 
-    @Test
-    void aSurplusRowThatAnErasureHidFromATopUpFailsTheAuditOnceThatIsWithdrawn() throws Exception {
-        releaseAll();
-        ActRecord mistake = erase(tenants(3));
-        site.write("archive/workspace=3/stray.parquet", Row.range(3, 9, 9));
-        site.write("archive/workspace=0/late.parquet", Row.range(0, 4, 4));
-        site.write("source/shard=0/late.parquet", Row.range(0, 4, 4));
-        releaseAll();
-        passes(4);
+@Test
+void aRowThatComesAfterAnErasureIsNotHiddenByIt() throws Exception {
+ releaseAll();
+ erase(tenants(3));
+ site.write("archive/workspace=3/stray.parquet", Row.range(3, 9, 9));
+ writeLate(0, 4);
 
-        recorded(withdraw(mistake));
-
-        assertThat(new Auditor(site).findings()).startsWith("0 released-rows-differ");
-    }
+ assertThat(Site.verdicts(site.verify()).getFirst()).isNotEqualTo(Verdict.VERIFIED);
+ assertThat(new Auditor(site).findings()).startsWith("0 released-rows-differ");
+}
 
     @Test
     void goneKeepsAnEarlierReleaseProvedByItsTopUp() throws Exception {

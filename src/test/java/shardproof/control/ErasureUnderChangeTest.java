@@ -140,7 +140,7 @@ class ErasureUnderChangeTest extends OnErasures {
 
     @ParameterizedTest
     @CsvSource({"false, 3", "false, 1", "true, 3", "true, 1"})
-    void aJobThatBeginsInTheMovedArchiveGetsItsRemainder(boolean verifiedFirst, int left) throws Exception {
+    void aJobThatBeginsInTheMovedArchiveErasesItsOwnRows(boolean verifiedFirst, int left) throws Exception {
         String early = Site.JOB + "range: {column: id, before: 7}\n";
         site.write("job.yaml", early);
         releaseAll();
@@ -157,12 +157,13 @@ class ErasureUnderChangeTest extends OnErasures {
         releaseShard(later);
         if (!verifiedFirst) {
             site.verifyAs(moved);
-            site.verifyAs(later);
-        }
+            site.verifyAs(later); }
+// Its rows came after the erasure.
+recorded(askAmong(tenants(3), site.job().name()));
 
-        site.delete("moved/workspace=3");
+site.delete("moved/workspace=3");
 
-        passes(0);
+assertThat(audit().lastAudit().passed()).isTrue();
         site.write("job.yaml", moved);
         passes();
     }

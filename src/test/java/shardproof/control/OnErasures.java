@@ -1,5 +1,12 @@
 package shardproof.control;
 
+import shardproof.task.ListIndex;
+import shardproof.rules.custody.OpenErasures;
+import shardproof.rules.custody.Custody;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import shardproof.task.StoredSelector;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
@@ -78,7 +85,26 @@ abstract class OnErasures extends OnSite {
         return site.call(new Request.Withdraw(null, List.of(), List.of(erasure.id()), "a mistake", false));
     }
 
-    static ActRecord recorded(Reply.Acted acted) {
+    Reply.Acted retire(ActRecord erasure) {
+ return site.call(new Request.Retire(null, List.of(), List.of(erasure.id()), "its list is lost", false));
+}
+
+/** Deletes the index of an erasure's list, or else its pieces. */
+void loseList(ActRecord erasure, boolean index) throws IOException {
+ Custody custody = ledger().state("notes").custody();
+ for (StoredSelector each : Iterables.concat(OpenErasures.of(custody).selectors(), custody.closedLists().all())) {
+  for (String name : each.erasure().equals(erasure.id()) ? each.list().indexes() : List.<String>of()) {
+   List<ListIndex.Piece> pieces = ListIndex.parse(Files.readAllBytes(site.path("state/work/evidence/" + name))).pieces().toList();
+   for (String lost : index ? List.of(name) : Lists.transform(pieces, ListIndex.Piece::name)) {
+    site.delete("state/work/evidence/" + lost);
+   }
+  }
+ }
+ // Sums that were made with the list would still stand.
+ site.delete("state/work/scratch");
+}
+
+static ActRecord recorded(Reply.Acted acted) {
         assertThat(acted.refusal()).isNull();
         assertThat(acted.signed()).isNotNull();
         return acted.act();

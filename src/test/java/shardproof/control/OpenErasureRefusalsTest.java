@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import shardproof.certificate.ActRecord;
 import shardproof.common.KnownBug;
 
 /** Sound acts and archives that are still refused. */
@@ -43,21 +42,7 @@ class OpenErasureRefusalsTest extends OnErasures {
         assertThat(new Auditor(site).findings()).isEqualTo(PASSED);
     }
 
-    @Test
-    @KnownBug("after a second withdrawal across a released top-up, the sound archive has to be accepted")
-    void twoBegunErasuresInARowAreWithdrawnAfterATopUp() throws Exception {
-        releaseAll();
-        for (int id : List.of(4, 5)) {
-            ActRecord mistake = erase(tenants(3));
-            site.write(archive(3), Row.range(3, 2, 3));
-            writeLate(3, id);
-            releaseAll();
-            recorded(withdraw(mistake));
-            site.write(archive(3), Row.all(3));
-        }
 
-        assertThat(new Auditor(site).findings()).isEqualTo(PASSED);
-    }
 
     /** Leaves one file, with these rows of workspace 3 and all of the others. */
     private void compact(List<Row> ofThree) throws IOException {

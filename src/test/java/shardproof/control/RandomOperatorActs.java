@@ -1,5 +1,8 @@
 package shardproof.control;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+
 import static java.util.stream.Collectors.toSet;
 import static shardproof.control.RandomOperatorArchive.SHARDS;
 import static shardproof.control.RandomOperatorModel.require;
@@ -24,7 +27,8 @@ final class RandomOperatorActs {
     static final String AFTER_LOSS = "erase refuses an archive that has lost owed rows";
     static final String COUNT = "an erasure signs the number of rows that it selects";
     static final String REPEAT = "a repeated act is the same act";
-    static final String WITHDRAWAL = "just an erasure that is open for all its jobs can be withdrawn";
+    static final String WITHDRAWAL = "an erasure can be withdrawn until it closes for a job, or a gate builds on it";
+static final String SHARED = "a redaction shares no row with another open erasure";
     static final String HISTORY = "each act appears in the history";
 
     private final RandomOperatorSite site;
@@ -60,11 +64,11 @@ final class RandomOperatorActs {
             site.noteClosures();
             require(
                     site.isMigrated(job)
-                            || others.stream().anyMatch(other -> other.valuesLost)
+                            || others.stream().anyMatch(other -> clashes(other, choice, covered))
                             || others.stream()
-                                    .anyMatch(other -> other.choice.equals(choice) && !other.openFor.equals(names))
+                                    .anyMatch(other -> other.choice.listing(null).equals(choice) && !other.openFor.equals(names))
                             || !covered.stream().allMatch(site::mustPassAudit)
-                            || names.stream().anyMatch(oracle::excuses),
+                            ,
                     SOUND_ACT,
                     "%s",
                     choice);
@@ -73,28 +77,25 @@ final class RandomOperatorActs {
 
         site.noteClosures();
         List<Erasure> twins =
-                others.stream().filter(other -> other.choice.equals(choice)).toList();
+                others.stream().filter(other -> other.choice.listing(null).equals(choice)).toList();
         if (twins.stream().noneMatch(twin -> twin.id.equals(act.get().id()))) {
             require(
                     twins.stream()
                             .noneMatch(twin -> twin.openFor.equals(names)
                                     && twin.closedFor.isEmpty()
-                                    && !twin.valuesLost
+                                    && site.count(covered, row -> choice.selects(row) && !twin.read.containsValue(row)) == 0
                                     && isUnder(twin, job)),
                     REPEAT,
                     "%s is open already",
                     choice);
             covered.forEach(this::requireNoLoss);
-            var erasure = new Erasure(act.get().id(), choice, names);
-            erasure.overlapped = !others.isEmpty();
-            erasure.lingers = covered.stream().anyMatch(each -> hasUnowed(each, choice));
-            if (others.stream().anyMatch(other -> !other.begunIn.isEmpty())) {
-                others.stream()
-                        .filter(other -> !other.choice.redacts() && other.choice.mayOverlap(choice))
-                        .forEach(other -> erasure.waitsFor.add(other.id));
-            }
+            require(others.stream().noneMatch(other -> !other.openFor.isEmpty() && clashes(other, choice, covered)), SHARED, "%s", choice);
+SetMultimap<Integer, Item> read = HashMultimap.create();
+covered.forEach(each -> read.putAll(each.part(), site.archive(each).rows(choice::selects)));
+var erasure = new Erasure(act.get().id(), choice.listing(read.values().stream().filter(choice::changes).collect(toSet())), names);
+erasure.read.putAll(read);
             requireCount(act.get(), choice, covered, others);
-            names.forEach(oracle::overlap);
+            oracle.changed();
             oracle.erasures.add(erasure);
         }
         site.noteClosures();
@@ -121,18 +122,14 @@ final class RandomOperatorActs {
             require(
                     !wholeShard
                             || site.isMigrated(job)
-                            || oracle.open(job.name()).stream().anyMatch(erasure -> erasure.valuesLost)
+                            
                             || debt.objection(rows, oracle.selected(job.name())) == null,
                     SOUND_ACT,
                     "%s",
                     debt);
-        } else if (debt.owes) {
-            debt.accepted(wholeShard ? _ -> true : choice::selects, rows);
-            boolean idle = act.get().obligations().isEmpty();
-            if (wholeShard && !idle) {
-                debt.refusedBy.clear();
-            }
-            oracle.overlap(job.name());
+        } else {
+debt.accepted(wholeShard ? _ -> true : choice::selects, rows);
+oracle.changed();
         }
         site.noteClosures();
         return act.isPresent();
@@ -141,7 +138,7 @@ final class RandomOperatorActs {
     void withdraw(Erasure erasure) {
         site.log.accept("withdraw: " + erasure.id);
         Optional<ActRecord> act = send(new Request.Withdraw(null, List.of(), List.of(erasure.id), reason(), false));
-        require(act.isPresent() == erasure.closedFor.isEmpty(), WITHDRAWAL, "closed for %s", erasure.closedFor);
+        require(act.isPresent() == erasure.closedFor.isEmpty() || (act.isEmpty() && erasure.builtUpon), WITHDRAWAL, "closed for %s", erasure.closedFor);
         if (act.isPresent()) {
             oracle.withdraw(erasure);
         }
@@ -207,11 +204,11 @@ final class RandomOperatorActs {
         require(least <= act.rows() && act.rows() <= most, COUNT, "%d to %d, not %s", least, most, act);
     }
 
-    private boolean hasUnowed(RandomOperatorJobFile job, RandomOperatorChoice choice) {
-        return site.archive(job).rows(choice::selects).stream()
-                .anyMatch(row ->
-                        !oracle.debts(job.name()).get(row.shard()).required.contains(row));
-    }
+private boolean clashes(Erasure open, RandomOperatorChoice choice, List<RandomOperatorJobFile> covered) {
+ return (choice.redacts() || open.choice.redacts()) && covered.stream().filter(job -> open.openFor.contains(job.name()))
+   .flatMap(job -> site.archive(job).rows(choice::selects).stream())
+   .anyMatch(row -> open.read.values().stream().map(Item::original).anyMatch(row.original()::equals));
+}
 
     private String reason() {
         return "(reason " + ++requests + ")";

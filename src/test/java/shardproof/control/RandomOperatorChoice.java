@@ -1,13 +1,23 @@
 package shardproof.control;
 
+import java.util.Set;
+
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.control.RandomOperatorArchive.Item;
 import shardproof.job.Selection;
 
-/** What an erasure selects: a tenant's rows, old rows, or a tenant's old rows. */
-record RandomOperatorChoice(@Nullable Integer tenant, boolean onlyOld, boolean redacts) {
+/**
+ * What an erasure selects: a tenant's rows, old rows, or a tenant's old rows.
+ *
+ * @param listed once it is recorded, the rows that it has read and will change. It selects no others.
+ */
+record RandomOperatorChoice(@Nullable Integer tenant, boolean onlyOld, boolean redacts, @Nullable Set<Item> listed) {
+RandomOperatorChoice(@Nullable Integer tenant, boolean onlyOld, boolean redacts) {
+ this(tenant, onlyOld, redacts, null);
+}
+
     static RandomOperatorChoice of(int tenant, int pick) {
         return new RandomOperatorChoice(pick % 4 == 2 ? null : tenant, pick % 4 >= 2, pick % 5 == 4);
     }
@@ -21,12 +31,12 @@ record RandomOperatorChoice(@Nullable Integer tenant, boolean onlyOld, boolean r
     }
 
     boolean selects(Item row) {
-        return (tenant == null || tenant == row.tenant()) && (!onlyOld || row.isOld());
+        return (tenant == null || tenant == row.tenant()) && (!onlyOld || row.isOld()) && (listed == null || listed.stream().map(Item::original).anyMatch(row.original()::equals));
     }
 
-    boolean mayOverlap(RandomOperatorChoice other) {
-        return tenant == null || other.tenant == null || tenant.equals(other.tenant);
-    }
+RandomOperatorChoice listing(@Nullable Set<Item> rows) {
+ return new RandomOperatorChoice(tenant, onlyOld, redacts, rows);
+}
 
     boolean changes(Item row) {
         return selects(row) && !(redacts && row.redacted());

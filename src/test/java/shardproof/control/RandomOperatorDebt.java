@@ -4,8 +4,6 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
 import java.util.Collections;
-import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -43,10 +41,7 @@ final class RandomOperatorDebt {
     /** Whether the shard is unaccounted for since a restore. */
     boolean blank;
 
-    /** The open bugs by which a sound archive may be refused, until the whole shard is accepted. */
-    final Set<RandomOperatorIssue> refusedBy = EnumSet.noneOf(RandomOperatorIssue.class);
-
-    private final Set<Set<Item>> owedBefore = new HashSet<>();
+    
 
     RandomOperatorDebt copy() {
         var copy = new RandomOperatorDebt();
@@ -61,8 +56,7 @@ final class RandomOperatorDebt {
         copy.defaultFixed = defaultFixed;
         copy.keptUntil = keptUntil;
         copy.blank = blank;
-        copy.refusedBy.addAll(refusedBy);
-        copy.owedBefore.addAll(owedBefore);
+        
         return copy;
     }
 
@@ -73,9 +67,7 @@ final class RandomOperatorDebt {
         Set<Item> left = after(open, archive);
 
         Set<Item> settled = Sets.intersection(archive, left);
-        // A shard with only a certificate or check may gain rows, so it has to fail only if it is exactly as it was
-        // before.
-        if (!Collections.disjoint(settled, forbidden) && (released || owedBefore.contains(archive))) {
+        if (!Collections.disjoint(settled, forbidden)) {
             return RETURN;
         }
         // A redacted row whose original is back has been judged above.
@@ -100,8 +92,7 @@ final class RandomOperatorDebt {
     /** A verdict has compared a source, of which these rows have not passed the gate. */
     void compared(Set<Item> rows) {
         verified = Sets.difference(rows, erasedLate).immutableCopy();
-        admit(rows);
-        blank = false;
+        know(rows); blank = false;
     }
 
     void gated(Set<Item> rows, boolean release, RandomOperatorJobFile job) {
@@ -114,22 +105,23 @@ final class RandomOperatorDebt {
         owesPriority |= job.priority() != null;
     }
 
-    void accepted(Predicate<Item> scope, Set<Item> archive) {
-        Set<Item> present = Sets.filter(archive, scope::test);
+    void accepted(Predicate<Item> scope, Set<Item> archive) { Set<Item> present = Sets.filter(archive, scope::test);
+forbidden = Sets.difference(forbidden, present).immutableCopy();
+if (!owes) { return; }
         Set<Item> expected = Sets.filter(Sets.union(required, verified), scope::test);
         erasedLate = Sets.difference(Sets.union(erasedLate, expected), present).immutableCopy();
         required = Sets.union(Sets.filter(required, row -> !scope.test(row)), present)
                 .immutableCopy();
         verified = Set.copyOf(Sets.filter(verified, row -> !scope.test(row)));
-        admit(present);
+        know(present);
     }
 
-    void erased(RandomOperatorChoice choice) {
-        owedBefore.add(required);
+    /** {@code listed} are the rows of this shard that it has changed, owed or not. */
+void erased(RandomOperatorChoice choice, Set<Item> listed) {
         erasedLate =
                 Sets.union(erasedLate, Sets.filter(verified, choice::changes)).immutableCopy();
         forbidden =
-                Sets.union(forbidden, Sets.filter(required, choice::changes)).immutableCopy();
+                Sets.union(Sets.union(forbidden, listed), Sets.filter(required, choice::changes)).immutableCopy();
         required = after(List.of(choice), required);
         verified = after(List.of(choice), verified);
         know(after(List.of(choice), known));
@@ -145,10 +137,7 @@ final class RandomOperatorDebt {
         known = Sets.union(known, rows).immutableCopy();
     }
 
-    private void admit(Set<Item> rows) {
-        know(rows);
-        forbidden = Sets.difference(forbidden, rows).immutableCopy();
-    }
+
 
     /** What is left once some erasures are carried out. */
     static Set<Item> after(List<RandomOperatorChoice> erasures, Set<Item> rows) {

@@ -66,13 +66,9 @@ final class RandomOperatorMoves {
     /**
      * Without a {@code START}, one job has released all, and its source is gone.
      *
-     * @param strict whether a {@link RandomOperatorIssue} fails the run too
+     * 
      */
-    static void run(List<RandomOperatorMove> moves, boolean strict, Consumer<String> log) {
-        var oracle = new RandomOperatorOracle(issue -> {
-            log.accept("    known bug " + issue);
-            return !strict;
-        });
+    static void run(List<RandomOperatorMove> moves, Consumer<String> log) { var oracle = new RandomOperatorOracle();
         try (var site = new RandomOperatorSite(oracle, line -> log.accept("    " + line));
                 var backups = new RandomOperatorBackups(site)) {
             var operator = new RandomOperatorMoves(site, backups);
@@ -310,7 +306,7 @@ final class RandomOperatorMoves {
         if (SHARDS.stream().anyMatch(shard -> old.shard(shard).isEmpty())
                 || jobs.stream().anyMatch(each -> each.part() != job.part())
                 || !site.jobs.values().stream().allMatch(site::mustPassAudit)
-                || site.jobs.keySet().stream().anyMatch(site.oracle::excuses)) {
+                ) {
             return;
         }
         RandomOperatorJobFile migration = job.withKeptUntil(FOR_GOOD)

@@ -23,8 +23,7 @@ class RandomOperatorMovesTest {
     private static final int LEAST_SEEDS = 100;
     private static final long FIRST = Long.getLong("moves.first", 0);
     private static final int SEEDS = Integer.getInteger("moves.seeds", LEAST_SEEDS);
-    private static final RandomOperatorHunt<RandomOperatorMove> HUNT = hunt(false);
-    private static final RandomOperatorHunt<RandomOperatorMove> STRICT = hunt(true);
+    private static final RandomOperatorHunt<RandomOperatorMove> HUNT = new RandomOperatorHunt<>(RandomOperatorMovesTest.class, RandomOperatorMoves::run);
     private static final String CHECKED_ROW_WITHOUT_VALUES =
             "ERASE 0 13, TOP_UP 4 23, ROLL_BACK 4 107, ROLL_BACK 0 24, TOP_UP 6 76";
 
@@ -227,21 +226,18 @@ class RandomOperatorMovesTest {
     @Test
     @EnabledIfSystemProperty(named = "operator.steps", matches = ".+")
     void replay() {
-        STRICT.play().accept(RandomOperatorMove.parse(System.getProperty("operator.steps")), System.out::println);
+        HUNT.play().accept(RandomOperatorMove.parse(System.getProperty("operator.steps")), System.out::println);
     }
 
     private static @Nullable String failure(String moves) {
-        return STRICT.failure(RandomOperatorMove.parse(moves));
+        return HUNT.failure(RandomOperatorMove.parse(moves));
     }
 
     private static String lastStepOf(String moves) {
         List<RandomOperatorMove> steps = RandomOperatorMove.parse(moves);
-        String trace = STRICT.trace(steps);
+        String trace = HUNT.trace(steps);
         return trace.substring(trace.lastIndexOf(steps.getLast().verb() + ": "));
     }
 
-    private static RandomOperatorHunt<RandomOperatorMove> hunt(boolean strict) {
-        return new RandomOperatorHunt<>(
-                RandomOperatorMovesTest.class, (moves, log) -> RandomOperatorMoves.run(moves, strict, log));
-    }
+
 }

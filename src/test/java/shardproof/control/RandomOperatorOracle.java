@@ -1,5 +1,9 @@
 package shardproof.control;
 
+import com.google.common.collect.Sets;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+
 import static shardproof.control.RandomOperatorArchive.SHARDS;
 
 import java.util.ArrayList;
@@ -8,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import shardproof.control.RandomOperatorArchive.Item;
 
 /**
@@ -20,11 +23,7 @@ final class RandomOperatorOracle {
 
     private final Map<String, List<RandomOperatorDebt>> debts = new TreeMap<>();
 
-    private final Predicate<RandomOperatorIssue> tolerance;
-
-    RandomOperatorOracle(Predicate<RandomOperatorIssue> tolerance) {
-        this.tolerance = tolerance;
-    }
+    
 
     /** One that has not been withdrawn. */
     static final class Erasure {
@@ -42,17 +41,11 @@ final class RandomOperatorOracle {
         /** The shards from which some of its rows have gone. */
         final Set<Integer> begunIn = new TreeSet<>();
 
-        /** The earlier erasures that may have taken some of its rows, and with which it may stay open. */
-        final Set<String> waitsFor = new TreeSet<>();
+        /** The rows that it has read in the archive of each part, changed or not. */
+final SetMultimap<Integer, Item> read = HashMultimap.create();
 
-        /** Whether it selected rows that nobody owed, so that it may stay open. */
-        boolean lingers;
-
-        /** Whether the work store may lack the selected values. */
-        boolean valuesLost;
-
-        /** Whether another erasure or a gate has come since, or was open then. */
-        boolean overlapped;
+/** Whether a gate has passed without comparing one of its rows. */
+boolean builtUpon;
 
         Erasure(String id, RandomOperatorChoice choice, Set<String> jobs) {
             this.id = id;
@@ -66,30 +59,22 @@ final class RandomOperatorOracle {
             copy.clearedFor.addAll(clearedFor);
             copy.finishedFor.addAll(finishedFor);
             copy.begunIn.addAll(begunIn);
-            copy.waitsFor.addAll(waitsFor);
-            copy.lingers = lingers;
-            copy.valuesLost = valuesLost;
-            copy.overlapped = overlapped;
+            copy.read.putAll(read); copy.builtUpon = builtUpon;
             return copy;
         }
     }
 
     RandomOperatorOracle copy() {
-        var copy = new RandomOperatorOracle(tolerance);
+        var copy = new RandomOperatorOracle();
         erasures.forEach(erasure -> copy.erasures.add(erasure.copy()));
         debts.forEach((job, shards) -> copy.debts.put(
                 job, shards.stream().map(RandomOperatorDebt::copy).toList()));
         return copy;
     }
 
-    /** Whether an open bug explains the refusal of a sound shard. */
-    boolean excuses(String job, int shard) {
-        return debts(job).get(shard).refusedBy.stream().anyMatch(tolerance);
-    }
 
-    boolean excuses(String job) {
-        return SHARDS.stream().anyMatch(shard -> excuses(job, shard));
-    }
+
+
 
     /** By shard. */
     List<RandomOperatorDebt> debts(String job) {
@@ -126,14 +111,9 @@ final class RandomOperatorOracle {
                 .toList();
     }
 
-    /** Without its values, an erasure passes only before it is begun and after it is finished. */
-    boolean isSound(String job, int shard, Set<Item> archive, Set<Item> late) {
-        RandomOperatorDebt debt = debts(job).get(shard);
-        return debt.isSound(archive, late, selected(job))
-                && (open(job).stream().noneMatch(erasure -> erasure.valuesLost)
-                        || debt.isSound(archive, late, List.of())
-                        || RandomOperatorDebt.after(selected(job), archive).equals(archive));
-    }
+boolean isSound(String job, int shard, Set<Item> archive, Set<Item> late) {
+ return debts(job).get(shard).isSound(archive, late, selected(job));
+}
 
     boolean mustPassAudit(String job, int shard, Set<Item> archive) {
         RandomOperatorDebt debt = debts(job).get(shard);
@@ -144,26 +124,21 @@ final class RandomOperatorOracle {
         erasures.forEach(erasure -> erasure.finishedFor.clear());
     }
 
-    void overlap(String job) {
-        changed();
-        open(job).forEach(erasure -> erasure.overlapped = true);
-    }
 
-    void close(Erasure erasure, String job) {
-        erasure.openFor.remove(job);
-        erasure.closedFor.add(job);
-        debts(job).forEach(debt -> debt.erased(erasure.choice));
-    }
+
+/** {@code part} is the job's. */
+void close(Erasure erasure, String job, int part) {
+ erasure.openFor.remove(job);
+ erasure.closedFor.add(job);
+ for (int shard : SHARDS) {
+  debts(job).get(shard).erased(erasure.choice, Sets.filter(erasure.read.get(part), row -> row.shard() == shard && erasure.choice.changes(row)));
+ }
+}
 
     /** Its rows are owed again. */
     void withdraw(Erasure erasure) {
         erasures.remove(erasure);
-        for (String job : erasure.openFor) {
-            if (erasure.overlapped) {
-                erasure.begunIn.forEach(
-                        shard -> debts(job).get(shard).refusedBy.add(RandomOperatorIssue.OVERTAKEN_WITHDRAWAL));
-            }
-        }
+        
     }
 
     /** A restore voids verdicts, and changes no debt. */

@@ -1,5 +1,7 @@
 package shardproof.control;
 
+import java.util.Collections;
+
 import static java.util.stream.Collectors.toSet;
 import static shardproof.control.RandomOperatorArchive.SHARDS;
 import static shardproof.control.RandomOperatorDebt.after;
@@ -130,13 +132,12 @@ final class RandomOperatorSite implements AutoCloseable {
         for (int shard : SHARDS) {
             require(gate(migration, shard, Kind.RELEASE), SOUND_GATE, "%s", migration);
         }
-        // One that has no rows left, or has lost its values, need not follow at once.
+        // One that has no rows left need not follow at once.
         from.stream()
                 .flatMap(job -> oracle.open(job.name()).stream())
-                .filter(erasure -> !erasure.valuesLost
-                        && !copy.rows(erasure.choice::changes).isEmpty())
+                .filter(erasure -> !copy.rows(erasure.choice::changes).isEmpty())
                 .forEach(erasure -> erasure.openFor.add(migration.name()));
-        oracle.overlap(migration.name());
+        oracle.changed();
         log.accept("migrated: " + migration);
         noteClosures();
     }
@@ -175,10 +176,11 @@ final class RandomOperatorSite implements AutoCloseable {
             debt.keptUntil = debt.owes ? Math.max(debt.keptUntil, job.keptUntil()) : 0;
             if (passes(status, shard)) {
                 requireArchived(job, shard, waiting(job, shard));
+require(Collections.disjoint(archive(job).shard(shard), debt.forbidden), RandomOperatorDebt.RETURN, "%s", debt);
                 debt.defaultFixed |= debt.released && job.priority() != null;
             } else {
                 require(
-                        !mustVerify(job, shard) || oracle.excuses(job.name(), shard),
+                        !mustVerify(job, shard) ,
                         SOUND_VERIFY,
                         "%s %d, %s",
                         job.name(),
@@ -222,7 +224,7 @@ final class RandomOperatorSite implements AutoCloseable {
                             || (debt.hasErased(waiting(job, shard))
                                     && outcome.filter(it -> it.code() == Code.RELEASED_ROWS_DIFFER)
                                             .isPresent())
-                            || jobs.keySet().stream().anyMatch(oracle::excuses)
+                            
                             || !jobs.values().stream().allMatch(other -> keepsAllOf(job, other)),
                     SOUND_GATE,
                     "%s",
@@ -232,7 +234,10 @@ final class RandomOperatorSite implements AutoCloseable {
         requireArchived(job, shard, source(job, shard, _ -> true));
         debt.gated(archived(job, shard, waiting(job, shard)), kind == Kind.RELEASE, job);
         exports.replaceAll(file -> file.isOf(job, shard) ? new Export(file.job, file.path, file.rows, true) : file);
-        oracle.overlap(job.name());
+        for (Erasure erasure : oracle.open(job.name())) {
+ erasure.builtUpon |= erasure.begunIn.contains(shard) || archive(job).shard(shard).stream().anyMatch(row -> erasure.choice.selects(row) && !debt.required.contains(row));
+}
+oracle.changed();
         noteClosures();
         return true;
     }
@@ -263,7 +268,7 @@ final class RandomOperatorSite implements AutoCloseable {
             } else if (debt.owes) {
                 boolean sound = oracle.mustPassAudit(job.name(), shard, rows);
                 require(
-                        !sound || oracle.excuses(job.name(), shard),
+                        !sound ,
                         SOUND_AUDIT,
                         "%s %d has %s, %s",
                         job.name(),
@@ -319,7 +324,7 @@ final class RandomOperatorSite implements AutoCloseable {
                 if (!isHeld(job, erasure)) {
                     require(erasure.clearedFor.contains(job.name()), CLOSURE, "%s still has %s", job.name(), left);
                     log.accept("erasure closed: " + job.name() + " " + erasure.id);
-                    oracle.close(erasure, job.name());
+                    oracle.close(erasure, job.name(), job.part());
                 }
             }
         }
@@ -337,9 +342,7 @@ final class RandomOperatorSite implements AutoCloseable {
         }
         require(
                 !erasure.finishedFor.containsAll(erasure.openFor)
-                        || oracle.open().stream().anyMatch(other -> erasure.waitsFor.contains(other.id))
-                        || erasure.lingers
-                        || erasure.valuesLost,
+                        ,
                 CLOSURE,
                 "%s stays open",
                 erasure.id);
@@ -347,7 +350,7 @@ final class RandomOperatorSite implements AutoCloseable {
                 Objects.requireNonNullElse(audit.erasures(), List.<JobStatus.OpenErasure>of()).stream()
                         .filter(each -> each.id().equals(erasure.id))
                         .map(JobStatus.OpenErasure::rowsLeft)
-                        .anyMatch(left -> left == null ? erasure.valuesLost : left == own || left == inFolder),
+                        .anyMatch(left -> left != null && (left == own || left == inFolder)),
                 ROWS_LEFT,
                 "%d of %s, not %s",
                 own,

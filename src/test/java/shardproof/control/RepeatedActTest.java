@@ -10,14 +10,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Api;
 import shardproof.api.Caller;
-import shardproof.api.JobStatus;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.certificate.ActRecord;
@@ -39,29 +37,7 @@ class RepeatedActTest extends OnErasures {
         assertThat(erase(tenants(3, 4)).id()).isNotEqualTo(first.id());
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void withoutItsSelectorAnErasureOfRowsThatNobodyOwesWaitsForItsRepeat(boolean repeatedFirst) throws Exception {
-        site.verify();
-        site.deletable(0);
-        Selection rows = matching("body", "body 0/1", "body 1/1");
-        erase(rows);
-        site.write(archive(0), Row.range(0, 2, 3));
-        Files.delete(holding("body 0/1").getFirst());
-        erase(matching("body", "body 9/1"));
-        assertThat(audit().erasures())
-                .map(JobStatus.OpenErasure::rowsLeft)
-                .hasSize(1)
-                .containsOnlyNulls();
-        if (repeatedFirst) {
-            erase(rows);
-        }
-        site.write(archive(1), Row.range(1, 2, 3));
-        if (!repeatedFirst) {
-            erase(rows);
-        }
-        passes();
-    }
+
 
     @Test
     void anEraseWhoseCallerLeavesKeepsNoValue() throws Exception {
@@ -78,7 +54,7 @@ class RepeatedActTest extends OnErasures {
                     .failsWithin(Duration.ofMinutes(1));
             assertThat(holding("work", "body 3/2")).isEmpty();
             recorded(site.call(request));
-            assertThat(holding("work", "body 3/2")).hasSize(1);
+            assertThat(holding("work", "body 3/2")).isEmpty();
         } finally {
             leader.close();
         }
@@ -162,25 +138,7 @@ class RepeatedActTest extends OnErasures {
         assertThat(audit().erasures()).hasSize(2);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void withoutItsSelectorAnErasureIsNotClosedByALaterAct(boolean accepted) throws Exception {
-        releaseAll();
-        erase(tenants(3));
-        site.delete("state/work/scratch");
-        Supplier<Reply.Acted> later = () -> accepted ? ask(null, true, false, 0) : ask(tenants(0), false, false);
-        site.write(archive(0) + "-4", Row.range(0, 4, 4));
-        assertThat(later.get().code()).isEqualTo(Code.ERASURE_OPEN);
-        assertThat(audit().erasures()).hasSize(1);
 
-        erase(tenants(3));
-        recorded(later.get());
-        if (!accepted) {
-            site.delete("archive/workspace=0");
-        }
-        site.delete(archive(3));
-        passes();
-    }
 
     private Request<Reply.Acted> named(Selection rows, boolean gone) {
         return new Request.Named<>(

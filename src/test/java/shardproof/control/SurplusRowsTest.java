@@ -1,5 +1,7 @@
 package shardproof.control;
 
+import shardproof.common.Code;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 
@@ -83,12 +85,16 @@ class SurplusRowsTest extends OnErasures {
         if (origin == Origin.RESTORED_BESIDE_AN_OPEN_ERASURE) {
             erase(matching("body", "body 0/1"));
         }
-        ActRecord erasure = erase(tenants(3));
         if (origin == Origin.HIDDEN) {
-            site.write(SURPLUS, Row.range(3, 9, 9));
-            writeLate(0, 4);
-            releaseAll();
-            recorded(withdraw(erasure));
+ site.write(SURPLUS, Row.range(3, 9, 9));
+}
+ActRecord erasure = erase(tenants(3));
+if (origin == Origin.HIDDEN) {
+ writeLate(0, 4);
+ releaseAll();
+ assertThat(withdraw(erasure).code()).isEqualTo(Code.OBLIGATION_RELEASED);
+ site.delete(archive(3));
+ recorded(retire(erasure));
         } else {
             site.delete(archive(3));
             assertThat(new Auditor(site).findings()).isEqualTo(PASSED);

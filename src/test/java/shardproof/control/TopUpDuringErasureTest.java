@@ -48,7 +48,7 @@ class TopUpDuringErasureTest extends OnErasures {
     }
 
     @Test
-    void itIsReleasedWhileTheErasureIsHalfDoneAndMayThenGo() throws Exception {
+    void itIsReleasedWhileTheErasureIsHalfDoneAndStaysOwed() throws Exception {
         releaseAll();
         erase(tenants(3));
         site.write(archive(3), Row.range(3, 3, 4));
@@ -56,9 +56,10 @@ class TopUpDuringErasureTest extends OnErasures {
         site.verify(0);
         assertThat(site.deletable(0)).containsExactly(LATE);
 
-        site.delete(LATE);
-        site.delete(archive(3));
+site.delete(LATE); site.delete(archive(3));
+assertThat(new Auditor(site).findings()).startsWith("0 released-rows-differ");
+site.write(archive(3), Row.range(3, 4, 4));
 
-        passes();
+passes();
     }
 }

@@ -1,5 +1,7 @@
 package shardproof.control;
 
+import shardproof.common.Code;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 
@@ -16,29 +18,26 @@ import shardproof.job.Selection;
 
 /** After a withdrawal, the archive owes what it would if that erasure had never been announced. */
 class WithdrawnErasureTest extends OnErasures {
-    private static final List<Selection> OVERLAPPING = List.of(tenants(3), idsBefore(3), matching("id", 2, 3));
 
-    /** The bits of {@code redacting} say which erasures keep their rows. */
+
+private static final List<Selection> OVERLAPPING = List.of(tenants(3), idsBefore(3), matching("id", 2, 3));
+
     @ParameterizedTest
-    @CsvSource({"0, 0", "0, 1", "0, 2", "1, 2", "2, 0", "2, 2", "3, 2", "4, 2", "5, 1", "6, 1", "7, 2"})
-    void oneOfThreeOverlappingErasuresIsCarriedOut(int redacting, int kept) throws Exception {
-        releaseAll();
-        List<ActRecord> acts = new ArrayList<>();
-        for (Selection rows : OVERLAPPING) {
-            acts.add(erase(((redacting >> acts.size()) & 1) == 0 ? rows : setting(rows, "body", null)));
-        }
-        Predicate<Row> selected = List.<Predicate<Row>>of(
-                        row -> row.workspace() == 3, row -> row.id() < 3, row -> row.id() > 1)
-                .get(kept);
-        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
-            site.write(
-                    archive(workspace),
-                    Row.all(workspace).stream()
-                            .filter(selected.negate().or(_ -> ((redacting >> kept) & 1) == 1))
-                            .map(row -> selected.test(row) ? row.withBody(null) : row)
-                            .toList());
-        }
-        assertThat(new Auditor(site).findings()).isEqualTo(PASSED);
+@CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
+void oneOfThreeOverlappingErasuresIsCarriedOut(int kept, boolean begun) throws Exception {
+ releaseAll();
+ Predicate<Row> selected = List.<Predicate<Row>>of(row -> row.workspace() == 3, row -> row.id() < 3, row -> row.id() > 1).get(kept);
+ List<ActRecord> acts = new ArrayList<>();
+ for (Selection rows : OVERLAPPING) {
+  acts.add(erase(rows));
+  if (begun && acts.size() == kept + 1) {
+   site.write(archive(3), Row.all(3).stream().filter(row -> row.id() != 2).toList());
+  }
+ }
+ for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+  site.write(archive(workspace), Row.all(workspace).stream().filter(selected.negate()).toList());
+ }
+ assertThat(new Auditor(site).findings()).isEqualTo(PASSED);
 
         acts.remove(kept);
         for (ActRecord mistake : acts) {
@@ -92,13 +91,12 @@ class WithdrawnErasureTest extends OnErasures {
             writeLate(lateTenant, id);
             releaseAll();
         }
-        recorded(withdraw(mistake));
-        assertThat(new Auditor(site).findings()).startsWith("0 released-rows-differ");
+        
 
         for (int workspace : List.of(0, 3)) {
             site.delete("archive/workspace=" + workspace);
-            site.write(archive(workspace), Row.range(workspace, 1, workspace == lateTenant ? 5 : 3));
-        }
+            site.write(archive(workspace), Row.range(workspace, 1, workspace == lateTenant ? 5 : 3)); }
+takeBack(mistake);
 
         passes();
         site.write(archive(lateTenant), Row.range(lateTenant, 1, 4));
@@ -116,12 +114,11 @@ class WithdrawnErasureTest extends OnErasures {
             writeLate(0, lastId);
         }
         releaseAll();
-        recorded(withdraw(mistake));
-        assertThat(new Auditor(site).findings()).startsWith("0 released-rows-differ");
+        
 
         site.delete("archive/workspace=0");
-        site.write(archive(0), Row.range(0, 1, lastId));
-        site.write(archive(3), Row.all(3));
+        site.write(archive(0), Row.range(0, 1, lastId)); site.write(archive(3), Row.all(3));
+takeBack(mistake);
 
         passes();
     }
@@ -196,18 +193,13 @@ class WithdrawnErasureTest extends OnErasures {
             site.delete(Site.source(3) + "-" + id);
         }
         writeLate(3, 6);
-        releaseAll();
-        recorded(withdraw(mistake));
-        site.write(archive(3), Row.all(3));
+        releaseAll(); site.write(archive(3), Row.all(3)); takeBack(mistake);
 
         for (int last : List.of(4, 5)) {
             site.write(archive(3) + "-twice", Row.range(3, 4, last));
             assertThat(audit().lastAudit().passed()).isFalse();
         }
         site.delete(archive(3) + "-twice");
-        if (export.equals("accepted")) {
-            recorded(ask(null, true, false, 0));
-        }
         passes();
         site.delete(archive(3) + "-5");
         assertThat(audit().lastAudit().passed()).isFalse();
@@ -245,9 +237,7 @@ class WithdrawnErasureTest extends OnErasures {
                 }
             }
         }
-        releaseAll();
-        recorded(withdraw(mistake));
-        site.write(archive(3), Row.all(3));
+        releaseAll(); site.write(archive(3), Row.all(3)); takeBack(mistake);
 
         for (int id : late) {
             site.write(archive(3) + "-" + id, List.of(Row.of(3, id), Row.of(3, id)));
@@ -256,9 +246,15 @@ class WithdrawnErasureTest extends OnErasures {
             assertThat(audit().lastAudit().passed()).as("without %d", id).isFalse();
             site.write(archive(3) + "-" + id, Row.range(3, id, id));
         }
-        if (steps.contains("x")) {
-            recorded(ask(null, true, false, 0));
-        }
+        
         passes();
     }
+
+    /** A withdrawal across such a gate is refused, and the steps that the refusal names make the rows that were put back owed. */
+private void takeBack(ActRecord mistake) throws Exception {
+ assertThat(withdraw(mistake).code()).isEqualTo(Code.OBLIGATION_RELEASED);
+ recorded(retire(mistake));
+ assertThat(new Auditor(site).findings()).startsWith("0 released-rows-differ");
+ recorded(ask(null, true, false, 0, 1));
+}
 }

@@ -1,0 +1,228 @@
+package shardproof.control;
+
+import static shardproof.control.Site.archive;
+import java.nio.file.Files;
+import shardproof.task.ErasureTask;
+import shardproof.api.JobStatus;
+import java.nio.file.Path;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.List;
+import shardproof.task.Task;
+import org.junit.jupiter.params.ParameterizedTest;
+import shardproof.certificate.ActRecord;
+import java.io.IOException;
+import shardproof.common.Code;
+import shardproof.reconcile.Verdict;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** An erasure frees just the rows that it has read, and its list knows them again. */
+class ErasedListTest extends OnErasures {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRepeatIsTheOpenErasureUnlessItFindsAFurtherRow(boolean further) throws Exception {
+        releaseAll();
+        ActRecord first = erase(tenants(3));
+        site.write(archive(3), Row.range(3, 2, 3));
+        if (further) {
+            writeLate(3, 4);
+            releaseAll();
+        }
+
+        assertThat(erase(tenants(3)).equals(first)).isEqualTo(!further);
+
+        site.delete("archive/workspace=3");
+        passes();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "1, false", "9, false"})
+    void aTopUpWithOneErasedRowAmongLateOnesIsRefusedUntilThatIsAccepted(int id, boolean byTenant) throws Exception {
+        releaseAll();
+        passes();
+        eraseTenant(3);
+        writeLate(0, 4);
+        writeLate(3, id);
+
+        assertThat(Site.code(site.verify(), 0)).isEqualTo(id == 1 ? Code.RELEASED_ROWS_DIFFER : null);
+        if (id == 1) {
+            recorded(byTenant ? ask(tenants(3), true, false) : ask(null, true, false, 0));
+        }
+        releaseAll();
+        passes();
+
+        writeLate(3, 2);
+        assertThat(Site.code(site.verify(), 0)).isEqualTo(Code.RELEASED_ROWS_DIFFER);
+    }
+
+    @Test
+    void acceptingOneTenantLeavesAnothersRowsErased() throws Exception {
+        certifyAndDropTheSource();
+        passes();
+        erase(idsBefore(2));
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            site.write(archive(workspace), Row.range(workspace, 2, 3));
+        }
+        passes();
+        site.write(archive(0), Row.all(0));
+        site.write(archive(3), Row.all(3));
+
+        gone(0);
+
+        assertThat(finding()).isEqualTo("0 released-rows-differ");
+        site.write(archive(3), Row.range(3, 2, 3));
+        passes();
+    }
+
+    @Test
+    void aRedactedValueIsKnownAgainButALaterOneIsNot() throws Exception {
+        certifyAndDropTheSource();
+        site.write(archive(6), Row.range(6, 1, 1));
+        erase(setting(matching("body", "body 6/1"), "body", "x"));
+        site.write(archive(6), List.of(Row.of(6, 1).withBody("x")));
+        passes();
+
+        site.write(archive(6), List.of(Row.of(6, 1).withBody("y")));
+        passes();
+        site.write(archive(6), Row.range(6, 1, 1));
+        assertThat(finding()).isEqualTo("0 released-rows-differ");
+    }
+
+    @Test
+    void aListedRowWhoseRedactedColumnHasAThirdValueFailsTheAudit() throws Exception {
+        releaseAll();
+        erase(setting(tenants(3), "body", null));
+
+        site.write(archive(3), Row.altered(3));
+
+        assertThat(finding()).isEqualTo("0 released-rows-differ");
+    }
+
+    @Test
+    void aShardThatOwedNothingKnowsItsErasedRowsToo() throws Exception {
+        site.verify();
+        erase(tenants(3));
+        site.delete(archive(3));
+        site.verify();
+        assertThat(ledger().hasOpenErasures()).isFalse();
+        site.write(archive(3), Row.all(3));
+
+        assertThat(Site.code(site.verify(), 0)).isEqualTo(Code.RELEASED_ROWS_DIFFER);
+
+        recorded(ask(null, true, false, 0));
+        releaseAll();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false, false", "false, true, true", "true, false, true", "true, true, false"})
+    void topUpsWaitForALostListOrItsRetirement(boolean closed, boolean index, boolean restored) throws Exception {
+        releaseAll();
+        ActRecord erasure = erase(tenants(3));
+        site.delete(archive(3));
+        if (closed) {
+            passes();
+        }
+        Path bundle = new Auditor(site).bundle();
+        loseList(erasure, index);
+        assertThat(new Auditor(site).findings()).isEqualTo(PASSED);
+        assertThat(ledger().hasOpenErasures()).isEqualTo(!closed);
+        writeLate(0, 4);
+        writeLate(1, 4);
+
+        JobStatus status = site.verify();
+        assertThat(Site.reason(status, 0)).contains("retire --id " + erasure.id());
+        assertThat(Site.verdicts(status)).containsExactly(Verdict.REFUSED, Verdict.VERIFIED, Verdict.VERIFIED);
+
+        if (restored) {
+            new Auditor(site).restore(bundle);
+        } else {
+            recorded(retire(erasure));
+        }
+        releaseAll();
+        passes();
+        writeLate(3, 1);
+        assertThat(Site.code(site.verify(), 0)).isEqualTo(restored ? Code.RELEASED_ROWS_DIFFER : null);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoActsInTheShardsOfAnOpenOne(boolean accepted) throws Exception {
+        releaseAll();
+        ActRecord erasure = erase(tenants(3));
+        loseList(erasure, true);
+        assertThat(new Auditor(site).findings()).isEqualTo(PASSED);
+        assertThat(audit().erasures()).map(JobStatus.OpenErasure::rowsLeft).containsOnlyNulls();
+        site.write(archive(3), Row.range(3, 2, 3));
+        assertThat(finding()).isEqualTo("0 released-rows-differ");
+
+        assertThat((accepted ? ask(null, true, false, 0) : ask(tenants(0), false, false)).code()).isEqualTo(Code.ERASURE_OPEN);
+
+        recorded(withdraw(erasure));
+        site.write(archive(3), Row.all(3));
+        passes();
+    }
+
+    @Test
+    void andSoDoesTheFirstGateOfAVerdictFromBeforeTheLoss() throws Exception {
+        site.verify();
+        loseList(erase(tenants(3)), true);
+
+        assertThat(site.release(0, null).code()).isEqualTo(Code.UNACCOUNTED);
+        assertThat(site.release(1, null).refusal()).isNull();
+    }
+
+    @Test
+    void manyClosedListsBecomeOneThatAnOldBundleDoesNotUndo() throws Exception {
+        int erasures = 10;
+        site.writeBoth(3, Row.range(3, 1, erasures + 1));
+        releaseAll();
+        Path early = site.path("early.zip");
+        for (int id = 1; id <= erasures; id++) {
+            erase(matching("body", "body 3/" + id));
+            site.write(archive(3), Row.range(3, id + 1, erasures + 1));
+            passes();
+            if (id == 2) {
+                Files.move(new Auditor(site).bundle(), early);
+            }
+        }
+        assertThat(ledger().state("notes").custody().closedLists().all()).hasSize(3);
+        writeLate(3, 1);
+        recorded(ask(null, true, false, 0));
+        new Auditor(site).restore(early);
+        releaseAll();
+
+        writeLate(3, 2);
+
+        assertThat(Site.code(site.verify(), 0)).isEqualTo(Code.RELEASED_ROWS_DIFFER);
+    }
+
+    @Test
+    void aTopUpOfAnotherShardReadsNoList() throws Exception {
+        releaseAll();
+        eraseTenant(3);
+        String counter = Task.counterOf(ErasureTask.SumSelected.class);
+        long before = site.counter(counter);
+
+        writeLate(1, 4);
+        releaseAll();
+
+        assertThat(site.counter(counter)).isEqualTo(before).isPositive();
+    }
+
+    private void certifyAndDropTheSource() throws IOException {
+        site.verify();
+        site.job().shards().forEach(site::certificate);
+        site.delete("source");
+    }
+
+    private void eraseTenant(int tenant) throws Exception {
+        erase(tenants(tenant));
+        site.delete(archive(tenant));
+        passes();
+    }
+
+    private String finding() throws InterruptedException {
+        return new Auditor(site).findings().getFirst();
+    }
+}
