@@ -68,7 +68,8 @@ class EraseCommandTest {
         Path key = Files.writeString(
                 root.resolve("key.pem"), site.run("public-key").expect(0).out());
         Result.run("inspect-evidence", out, "--key", key).expect(0);
-        site.run("retire", "--id", act.required("id").asString(), "--kept-until", "2034-01-01", "--reason", "no").expect(2);
+        site.run("retire", "--id", act.required("id").asString(), "--kept-until", "2034-01-01", "--reason", "no")
+                .expect(2);
         site.run("withdraw", "--id", act.required("id").asString(), "--reason", "a mistake")
                 .expect(0);
         assertThat(audit(0).required("erasures")).isEmpty();

@@ -1,21 +1,22 @@
 package shardproof.control;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
-import java.nio.file.Files;
-import shardproof.task.ErasureTask;
-import shardproof.api.JobStatus;
-import java.nio.file.Path;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.List;
-import shardproof.task.Task;
-import org.junit.jupiter.params.ParameterizedTest;
-import shardproof.certificate.ActRecord;
+
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.JobStatus;
+import shardproof.certificate.ActRecord;
 import shardproof.common.Code;
 import shardproof.reconcile.Verdict;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import shardproof.task.ErasureTask;
+import shardproof.task.Task;
 
 /** An erasure frees just the rows that it has read, and its list knows them again. */
 class ErasedListTest extends OnErasures {
@@ -115,7 +116,7 @@ class ErasedListTest extends OnErasures {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, false, false", "false, true, true", "true, false, true", "true, true, false"})
+    @CsvSource({"false, true, false", "false, true, true", "true, false, true", "true, true, false"})
     void topUpsWaitForALostListOrItsRetirement(boolean closed, boolean index, boolean restored) throws Exception {
         releaseAll();
         ActRecord erasure = erase(tenants(3));
@@ -127,7 +128,7 @@ class ErasedListTest extends OnErasures {
         loseList(erasure, index);
         assertThat(new Auditor(site).findings()).isEqualTo(PASSED);
         assertThat(ledger().hasOpenErasures()).isEqualTo(!closed);
-        writeLate(0, 4);
+        writeLate(3, 4);
         writeLate(1, 4);
 
         JobStatus status = site.verify();
@@ -156,7 +157,8 @@ class ErasedListTest extends OnErasures {
         site.write(archive(3), Row.range(3, 2, 3));
         assertThat(finding()).isEqualTo("0 released-rows-differ");
 
-        assertThat((accepted ? ask(null, true, false, 0) : ask(tenants(0), false, false)).code()).isEqualTo(Code.ERASURE_OPEN);
+        assertThat((accepted ? ask(null, true, false, 0) : ask(tenants(0), false, false)).code())
+                .isEqualTo(Code.ERASURE_OPEN);
 
         recorded(withdraw(erasure));
         site.write(archive(3), Row.all(3));

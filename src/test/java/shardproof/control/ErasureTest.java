@@ -135,22 +135,27 @@ class ErasureTest extends OnErasures {
         assertThat(erase(tenants(1)).rows()).isEqualTo(3);
     }
 
-@Test
-void aRedactionSharesNoRowWithAnotherOpenErasure() throws Exception {
- releaseAll();
- erase(setting(tenants(3), "body", null));
- erase(tenants(1));
- site.write(archive(3), Lists.transform(Row.range(3, 1, 3), row -> row.id() < 3 ? row.withBody(null) : row));
+    @Test
+    void aRedactionSharesNoRowWithAnotherOpenErasure() throws Exception {
+        releaseAll();
+        erase(setting(tenants(3), "body", null));
+        erase(tenants(1));
+        site.write(archive(3), Lists.transform(Row.range(3, 1, 3), row -> row.id() < 3 ? row.withBody(null) : row));
 
- for (Selection shared : List.of(tenants(3), matching("id", 1), setting(tenants(3, 4), "body", null), setting(idsBefore(2), "title", "x"), setting(tenants(1), "body", null))) {
-  assertThat(ask(shared, false, true).code()).isEqualTo(Code.ERASURE_OPEN);
-  assertThat(ask(shared, false, false).code()).isEqualTo(Code.ERASURE_OPEN);
- }
- erase(matching("body", "body 0/1", "body 1/1"));
- erase(setting(tenants(4), "body", "x"));
+        for (Selection shared : List.of(
+                tenants(3),
+                matching("id", 1),
+                setting(tenants(3, 4), "body", null),
+                setting(idsBefore(2), "title", "x"),
+                setting(tenants(1), "body", null))) {
+            assertThat(ask(shared, false, true).code()).isEqualTo(Code.ERASURE_OPEN);
+            assertThat(ask(shared, false, false).code()).isEqualTo(Code.ERASURE_OPEN);
+        }
+        erase(matching("body", "body 0/1", "body 1/1"));
+        erase(setting(tenants(4), "body", "x"));
 
- passes(1, 3, 2, 3);
-}
+        passes(1, 3, 2, 3);
+    }
 
     @Test
     void aWithdrawnErasureGivesUpNothing() throws Exception {
@@ -317,8 +322,9 @@ void aRedactionSharesNoRowWithAnotherOpenErasure() throws Exception {
         assertThat(auditor.findings(bundle)).isEqualTo(PASSED);
         site.write(archive(3), Row.range(3, 1, 1));
         assertThat(auditor.findings(bundle)).isEqualTo(PASSED);
-site.write(archive(3), Row.range(3, 4, 4));
-assertThat(auditor.findings(bundle)).startsWith("0 released-rows-differ"); site.delete(archive(3));
+        site.write(archive(3), Row.range(3, 4, 4));
+        assertThat(auditor.findings(bundle)).startsWith("0 released-rows-differ");
+        site.delete(archive(3));
         assertThat(auditor.findings(bundle)).isEqualTo(PASSED);
 
         site.close();
@@ -347,8 +353,6 @@ assertThat(auditor.findings(bundle)).startsWith("0 released-rows-differ"); site.
         assertThat(ledger().state("notes").custody().erasures()).isEmpty();
         assertThat(audit().lastAudit().passed()).isEqualTo(!withdrawn);
     }
-
-
 
     @Test
     void aListSaysThatMissingKeysMayHaveBeenErased() throws Exception {
@@ -462,8 +466,8 @@ assertThat(auditor.findings(bundle)).startsWith("0 released-rows-differ"); site.
         erase(tenants(3));
 
         // The changed file is scanned. The tenant's file is read for its sums, and for its list.
-assertThat(site.counter("filesRead") - before).isEqualTo(3);
-}
+        assertThat(site.counter("filesRead") - before).isEqualTo(3);
+    }
 
     @Test
     void anErasureReachesAJobThatDoesNotCompareItsColumns() throws Exception {
@@ -504,16 +508,16 @@ assertThat(site.counter("filesRead") - before).isEqualTo(3);
         passes();
     }
 
-@Test
-void aRowThatComesAfterAnErasureIsNotHiddenByIt() throws Exception {
- releaseAll();
- erase(tenants(3));
- site.write("archive/workspace=3/stray.parquet", Row.range(3, 9, 9));
- writeLate(0, 4);
+    @Test
+    void aRowThatComesAfterAnErasureIsNotHiddenByIt() throws Exception {
+        releaseAll();
+        erase(tenants(3));
+        site.write("archive/workspace=3/stray.parquet", Row.range(3, 9, 9));
+        writeLate(0, 4);
 
- assertThat(Site.verdicts(site.verify()).getFirst()).isNotEqualTo(Verdict.VERIFIED);
- assertThat(new Auditor(site).findings()).startsWith("0 released-rows-differ");
-}
+        assertThat(Site.verdicts(site.verify()).getFirst()).isNotEqualTo(Verdict.VERIFIED);
+        assertThat(new Auditor(site).findings()).startsWith("0 released-rows-differ");
+    }
 
     @Test
     void goneKeepsAnEarlierReleaseProvedByItsTopUp() throws Exception {

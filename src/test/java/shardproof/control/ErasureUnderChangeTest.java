@@ -157,13 +157,14 @@ class ErasureUnderChangeTest extends OnErasures {
         releaseShard(later);
         if (!verifiedFirst) {
             site.verifyAs(moved);
-            site.verifyAs(later); }
-// Its rows came after the erasure.
-recorded(askAmong(tenants(3), site.job().name()));
+            site.verifyAs(later);
+        }
+        // Its rows came after the erasure.
+        recorded(askAmong(tenants(3), site.job().name()));
 
-site.delete("moved/workspace=3");
+        site.delete("moved/workspace=3");
 
-assertThat(audit().lastAudit().passed()).isTrue();
+        assertThat(audit().lastAudit().passed()).isTrue();
         site.write("job.yaml", moved);
         passes();
     }

@@ -1,7 +1,5 @@
 package shardproof.control;
 
-import shardproof.rules.custody.Custody;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 
@@ -19,12 +17,10 @@ import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.certificate.ActRecord;
 import shardproof.common.Code;
+import shardproof.rules.custody.Custody;
 
 /** An act has its whole effect although it is cut off and repeated, or comes in the middle of an audit. */
 class InterruptedActTest extends OnErasures {
-
-
-
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -78,7 +74,7 @@ class InterruptedActTest extends OnErasures {
             site.delete(archive(0));
         }
         var withdrawn = new CompletableFuture<Reply.Acted>();
-        
+
         site.store.once(WatchedStore.Moment.BEFORE_READ, "archive/", 1, () -> {
             withdrawn.completeAsync(() -> withdraw(mistake), Thread::startVirtualThread);
             Site.await(() -> site.status().erasures().size() == 1);
@@ -174,9 +170,13 @@ class InterruptedActTest extends OnErasures {
         releaseAll();
         passes();
         List<String> tallies = Lists.transform(ledger().state("notes").custody().tallies(), Custody.Counted::tally);
-for (String tally : tallies) { site.move("state/work/evidence/" + tally, "hidden/" + tally); }
-ActRecord first = erase(tenants(3));
-for (String tally : tallies) { site.move("hidden/" + tally, "state/work/evidence/" + tally); }
+        for (String tally : tallies) {
+            site.move("state/work/evidence/" + tally, "hidden/" + tally);
+        }
+        ActRecord first = erase(tenants(3));
+        for (String tally : tallies) {
+            site.move("hidden/" + tally, "state/work/evidence/" + tally);
+        }
         assertThat(ledger().state("notes").custody().lacksTallies()).isTrue();
 
         assertThat(erase(tenants(3))).isEqualTo(first);
@@ -189,8 +189,6 @@ for (String tally : tallies) { site.move("hidden/" + tally, "state/work/evidence
         assertThat(damaged()).containsExactly("3 0 3");
     }
 
-
-
     @Test
     void anOverlappingErasureIsCarriedOutBeforeTheWithdrawalIsRepeated() throws Exception {
         ActRecord mistake = overlappedMistake(3, 0);
@@ -201,14 +199,6 @@ for (String tally : tallies) { site.move("hidden/" + tally, "state/work/evidence
         withdraw(mistake);
         passes();
     }
-
-
-
-
-
-
-
-
 
     @Test
     void anAuditPassesNothingOnAnErasureThatWasWithdrawnAfterItsReads() throws Exception {
@@ -228,33 +218,25 @@ for (String tally : tallies) { site.move("hidden/" + tally, "state/work/evidence
         assertThat(damaged()).containsExactly("3 3 0");
     }
 
-@Test
-void theValuesOfAnErasureThatTheLedgerHasForgottenAreDeleted() throws Exception {
- releaseAll();
- site.write("state/work/scratch/5e1ec7025e1ec7020123456789abcdef/0/selection", "forgotten value");
+    @Test
+    void theValuesOfAnErasureThatTheLedgerHasForgottenAreDeleted() throws Exception {
+        releaseAll();
+        site.write("state/work/scratch/5e1ec7025e1ec7020123456789abcdef/0/selection", "forgotten value");
 
- erase(tenants(1));
+        erase(tenants(1));
 
- assertThat(holding("forgotten value")).isEmpty();
-}
+        assertThat(holding("forgotten value")).isEmpty();
+    }
 
-
-
-
-
-
-
-
-
-/** A deletion that had begun when that of tenant 3 was announced, and whose row has been put back. */
-private ActRecord overlappedMistake(Object... tenants) throws IOException {
- releaseAll();
- ActRecord mistake = erase(tenants(tenants));
- site.write(archive(0), Row.range(0, 2, 3));
- erase(tenants(3));
- site.write(archive(0), Row.all(0));
- return mistake;
-}
+    /** A deletion that had begun when that of tenant 3 was announced, and whose row has been put back. */
+    private ActRecord overlappedMistake(Object... tenants) throws IOException {
+        releaseAll();
+        ActRecord mistake = erase(tenants(tenants));
+        site.write(archive(0), Row.range(0, 2, 3));
+        erase(tenants(3));
+        site.write(archive(0), Row.all(0));
+        return mistake;
+    }
 
     private static Request.Withdraw withdrawal(List<String> ids) {
         return new Request.Withdraw(null, List.of(), ids, "a mistake", false);

@@ -1,14 +1,9 @@
 package shardproof.control;
 
-import shardproof.task.ListIndex;
-import shardproof.rules.custody.OpenErasures;
-import shardproof.rules.custody.Custody;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
-import shardproof.task.StoredSelector;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -28,6 +23,10 @@ import shardproof.job.Selection;
 import shardproof.ledger.Ledger;
 import shardproof.log.local.LocalLog;
 import shardproof.reconcile.Verdict;
+import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.OpenErasures;
+import shardproof.task.ListIndex;
+import shardproof.task.StoredSelector;
 
 /** What the tests of erasures share. Workspaces 0 and 3 lie in shard 0, 1 and 4 in shard 1, and 2 and 5 in shard 2. */
 abstract class OnErasures extends OnSite {
@@ -86,25 +85,29 @@ abstract class OnErasures extends OnSite {
     }
 
     Reply.Acted retire(ActRecord erasure) {
- return site.call(new Request.Retire(null, List.of(), List.of(erasure.id()), "its list is lost", false));
-}
+        return site.call(new Request.Retire(null, List.of(), List.of(erasure.id()), "its list is lost", false));
+    }
 
-/** Deletes the index of an erasure's list, or else its pieces. */
-void loseList(ActRecord erasure, boolean index) throws IOException {
- Custody custody = ledger().state("notes").custody();
- for (StoredSelector each : Iterables.concat(OpenErasures.of(custody).selectors(), custody.closedLists().all())) {
-  for (String name : each.erasure().equals(erasure.id()) ? each.list().indexes() : List.<String>of()) {
-   List<ListIndex.Piece> pieces = ListIndex.parse(Files.readAllBytes(site.path("state/work/evidence/" + name))).pieces().toList();
-   for (String lost : index ? List.of(name) : Lists.transform(pieces, ListIndex.Piece::name)) {
-    site.delete("state/work/evidence/" + lost);
-   }
-  }
- }
- // Sums that were made with the list would still stand.
- site.delete("state/work/scratch");
-}
+    /** Deletes the index of an erasure's list, or else its pieces. */
+    void loseList(ActRecord erasure, boolean index) throws IOException {
+        Custody custody = ledger().state("notes").custody();
+        for (StoredSelector each : Iterables.concat(
+                OpenErasures.of(custody).selectors(), custody.closedLists().all())) {
+            for (String name : each.erasure().equals(erasure.id()) ? each.list().indexes() : List.<String>of()) {
+                List<ListIndex.Piece> pieces = ListIndex.parse(
+                                Files.readAllBytes(site.path("state/work/evidence/" + name)))
+                        .pieces()
+                        .toList();
+                for (String lost : index ? List.of(name) : Lists.transform(pieces, ListIndex.Piece::name)) {
+                    site.delete("state/work/evidence/" + lost);
+                }
+            }
+        }
+        // Sums that were made with the list would still stand.
+        site.delete("state/work/scratch");
+    }
 
-static ActRecord recorded(Reply.Acted acted) {
+    static ActRecord recorded(Reply.Acted acted) {
         assertThat(acted.refusal()).isNull();
         assertThat(acted.signed()).isNotNull();
         return acted.act();

@@ -42,8 +42,6 @@ class OpenErasureRefusalsTest extends OnErasures {
         assertThat(new Auditor(site).findings()).isEqualTo(PASSED);
     }
 
-
-
     /** Leaves one file, with these rows of workspace 3 and all of the others. */
     private void compact(List<Row> ofThree) throws IOException {
         site.delete("archive");

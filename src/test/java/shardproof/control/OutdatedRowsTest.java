@@ -174,9 +174,13 @@ class OutdatedRowsTest extends OnErasures {
         site.delete(archive(3));
         passes();
         site.write(archive(3), Row.all(3));
-        assertThat(Site.code(site.verify(), 0)).isEqualTo(Code.RELEASED_ROWS_DIFFER); assertThat(site.check(0, null).refusal()).isNotNull(); fails();
+        assertThat(Site.code(site.verify(), 0)).isEqualTo(Code.RELEASED_ROWS_DIFFER);
+        assertThat(site.check(0, null).refusal()).isNotNull();
+        fails();
 
- accept(false); site.verify(); assertThat(site.check(0, null).refusal()).isNull();
+        accept(false);
+        site.verify();
+        assertThat(site.check(0, null).refusal()).isNull();
         passes();
     }
 
@@ -296,28 +300,28 @@ class OutdatedRowsTest extends OnErasures {
         assertThat(auditor.findings(auditor.bundle())).isEqualTo(PASSED);
     }
 
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void anErasureLacksTheRowsThatAnEarlierOneHasTaken(boolean withdrawn) throws Exception {
- releaseAll();
- ActRecord first = erase(matching("body", "body 0/1", "body 3/1"));
- site.write(archive(3), Row.range(3, 2, 3));
- erase(tenants(3));
- site.delete(archive(3));
- passes(1);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anErasureLacksTheRowsThatAnEarlierOneHasTaken(boolean withdrawn) throws Exception {
+        releaseAll();
+        ActRecord first = erase(matching("body", "body 0/1", "body 3/1"));
+        site.write(archive(3), Row.range(3, 2, 3));
+        erase(tenants(3));
+        site.delete(archive(3));
+        passes(1);
 
- if (withdrawn) {
-  recorded(withdraw(first));
-  fails();
-  site.write(archive(3), Row.range(3, 1, 1));
- } else {
-  site.write(archive(0), Row.range(0, 2, 3));
- }
+        if (withdrawn) {
+            recorded(withdraw(first));
+            fails();
+            site.write(archive(3), Row.range(3, 1, 1));
+        } else {
+            site.write(archive(0), Row.range(0, 2, 3));
+        }
 
- passes();
- site.write(archive(3), Row.range(3, 1, withdrawn ? 2 : 1));
- fails();
-}
+        passes();
+        site.write(archive(3), Row.range(3, 1, withdrawn ? 2 : 1));
+        fails();
+    }
 
     @Test
     void aTopUpWithoutAnOwedColumnDoesNotProveIt() throws Exception {

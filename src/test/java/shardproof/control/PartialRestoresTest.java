@@ -77,7 +77,7 @@ class PartialRestoresTest extends OnRestores {
 
     @ParameterizedTest
     @ValueSource(strings = {"restore", "retire", "withdraw"})
- void aSharedErasureWaitsForItsOtherJob(String wayOut) throws Exception {
+    void aSharedErasureWaitsForItsOtherJob(String wayOut) throws Exception {
         String twin = Site.JOB.replace("name: notes", "name: twin");
         site.verifyAs(twin);
         site.certificate(0);
@@ -93,7 +93,8 @@ class PartialRestoresTest extends OnRestores {
         assertThat(findings()).contains("0 VERIFIED");
         assertThat(ledger().hasOpenErasures()).isTrue();
 
-        if (wayOut.equals("retire")) { recorded(retire(shared));
+        if (wayOut.equals("retire")) {
+            recorded(retire(shared));
         } else if (wayOut.equals("withdraw")) {
             recorded(withdraw(shared));
             recorded(ask(null, true, false, 0));

@@ -1,12 +1,11 @@
 package shardproof.control;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
-
 import static java.util.stream.Collectors.toSet;
 import static shardproof.control.RandomOperatorArchive.SHARDS;
 import static shardproof.control.RandomOperatorModel.require;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +27,7 @@ final class RandomOperatorActs {
     static final String COUNT = "an erasure signs the number of rows that it selects";
     static final String REPEAT = "a repeated act is the same act";
     static final String WITHDRAWAL = "an erasure can be withdrawn until it closes for a job, or a gate builds on it";
-static final String SHARED = "a redaction shares no row with another open erasure";
+    static final String SHARED = "a redaction shares no row with another open erasure";
     static final String HISTORY = "each act appears in the history";
 
     private final RandomOperatorSite site;
@@ -66,9 +65,9 @@ static final String SHARED = "a redaction shares no row with another open erasur
                     site.isMigrated(job)
                             || others.stream().anyMatch(other -> clashes(other, choice, covered))
                             || others.stream()
-                                    .anyMatch(other -> other.choice.listing(null).equals(choice) && !other.openFor.equals(names))
-                            || !covered.stream().allMatch(site::mustPassAudit)
-                            ,
+                                    .anyMatch(other ->
+                                            other.choice.listing(null).equals(choice) && !other.openFor.equals(names))
+                            || !covered.stream().allMatch(site::mustPassAudit),
                     SOUND_ACT,
                     "%s",
                     choice);
@@ -76,24 +75,34 @@ static final String SHARED = "a redaction shares no row with another open erasur
         }
 
         site.noteClosures();
-        List<Erasure> twins =
-                others.stream().filter(other -> other.choice.listing(null).equals(choice)).toList();
+        List<Erasure> twins = others.stream()
+                .filter(other -> other.choice.listing(null).equals(choice))
+                .toList();
         if (twins.stream().noneMatch(twin -> twin.id.equals(act.get().id()))) {
             require(
                     twins.stream()
                             .noneMatch(twin -> twin.openFor.equals(names)
                                     && twin.closedFor.isEmpty()
-                                    && site.count(covered, row -> choice.selects(row) && !twin.read.containsValue(row)) == 0
+                                    && site.count(covered, row -> choice.selects(row) && !twin.read.containsValue(row))
+                                            == 0
                                     && isUnder(twin, job)),
                     REPEAT,
                     "%s is open already",
                     choice);
             covered.forEach(this::requireNoLoss);
-            require(others.stream().noneMatch(other -> !other.openFor.isEmpty() && clashes(other, choice, covered)), SHARED, "%s", choice);
-SetMultimap<Integer, Item> read = HashMultimap.create();
-covered.forEach(each -> read.putAll(each.part(), site.archive(each).rows(choice::selects)));
-var erasure = new Erasure(act.get().id(), choice.listing(read.values().stream().filter(choice::changes).collect(toSet())), names);
-erasure.read.putAll(read);
+            require(
+                    others.stream().noneMatch(other -> !other.openFor.isEmpty() && clashes(other, choice, covered)),
+                    SHARED,
+                    "%s",
+                    choice);
+            SetMultimap<Integer, Item> read = HashMultimap.create();
+            covered.forEach(each -> read.putAll(each.part(), site.archive(each).rows(choice::selects)));
+            var erasure = new Erasure(
+                    act.get().id(),
+                    choice.listing(
+                            read.values().stream().filter(choice::changes).collect(toSet())),
+                    names);
+            erasure.read.putAll(read);
             requireCount(act.get(), choice, covered, others);
             oracle.changed();
             oracle.erasures.add(erasure);
@@ -120,16 +129,13 @@ erasure.read.putAll(read);
         require(act.isEmpty() || !site.isMigrated(job), OLD_PATH, "%s", act);
         if (act.isEmpty()) {
             require(
-                    !wholeShard
-                            || site.isMigrated(job)
-                            
-                            || debt.objection(rows, oracle.selected(job.name())) == null,
+                    !wholeShard || site.isMigrated(job) || debt.objection(rows, oracle.selected(job.name())) == null,
                     SOUND_ACT,
                     "%s",
                     debt);
         } else {
-debt.accepted(wholeShard ? _ -> true : choice::selects, rows);
-oracle.changed();
+            debt.accepted(wholeShard ? _ -> true : choice::selects, rows);
+            oracle.changed();
         }
         site.noteClosures();
         return act.isPresent();
@@ -138,7 +144,11 @@ oracle.changed();
     void withdraw(Erasure erasure) {
         site.log.accept("withdraw: " + erasure.id);
         Optional<ActRecord> act = send(new Request.Withdraw(null, List.of(), List.of(erasure.id), reason(), false));
-        require(act.isPresent() == erasure.closedFor.isEmpty() || (act.isEmpty() && erasure.builtUpon), WITHDRAWAL, "closed for %s", erasure.closedFor);
+        require(
+                act.isPresent() == erasure.closedFor.isEmpty() || (act.isEmpty() && erasure.builtUpon),
+                WITHDRAWAL,
+                "closed for %s",
+                erasure.closedFor);
         if (act.isPresent()) {
             oracle.withdraw(erasure);
         }
@@ -204,11 +214,14 @@ oracle.changed();
         require(least <= act.rows() && act.rows() <= most, COUNT, "%d to %d, not %s", least, most, act);
     }
 
-private boolean clashes(Erasure open, RandomOperatorChoice choice, List<RandomOperatorJobFile> covered) {
- return (choice.redacts() || open.choice.redacts()) && covered.stream().filter(job -> open.openFor.contains(job.name()))
-   .flatMap(job -> site.archive(job).rows(choice::selects).stream())
-   .anyMatch(row -> open.read.values().stream().map(Item::original).anyMatch(row.original()::equals));
-}
+    private boolean clashes(Erasure open, RandomOperatorChoice choice, List<RandomOperatorJobFile> covered) {
+        return (choice.redacts() || open.choice.redacts())
+                && covered.stream()
+                        .filter(job -> open.openFor.contains(job.name()))
+                        .flatMap(job -> site.archive(job).rows(choice::selects).stream())
+                        .anyMatch(row ->
+                                open.read.values().stream().map(Item::original).anyMatch(row.original()::equals));
+    }
 
     private String reason() {
         return "(reason " + ++requests + ")";

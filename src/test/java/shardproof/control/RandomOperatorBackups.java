@@ -55,7 +55,7 @@ final class RandomOperatorBackups implements AutoCloseable {
         if (pick % 5 == 4) {
             site.service.close();
             site.service = new RandomOperatorService(site.store, "/work-" + saved.size() + "/");
-            
+
             site.log.accept("ledger lost");
         } else if (backup.service.workFolder.equals(site.service.workFolder)) {
             site.service.start(backup.service.backUp(), true);

@@ -1,8 +1,7 @@
 package shardproof.control;
 
-import java.util.Set;
-
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.control.RandomOperatorArchive.Item;
@@ -13,10 +12,14 @@ import shardproof.job.Selection;
  *
  * @param listed once it is recorded, the rows that it has read and will change. It selects no others.
  */
-record RandomOperatorChoice(@Nullable Integer tenant, boolean onlyOld, boolean redacts, @Nullable Set<Item> listed) {
-RandomOperatorChoice(@Nullable Integer tenant, boolean onlyOld, boolean redacts) {
- this(tenant, onlyOld, redacts, null);
-}
+record RandomOperatorChoice(
+        @Nullable Integer tenant,
+        boolean onlyOld,
+        boolean redacts,
+        @Nullable Set<Item> listed) {
+    RandomOperatorChoice(@Nullable Integer tenant, boolean onlyOld, boolean redacts) {
+        this(tenant, onlyOld, redacts, null);
+    }
 
     static RandomOperatorChoice of(int tenant, int pick) {
         return new RandomOperatorChoice(pick % 4 == 2 ? null : tenant, pick % 4 >= 2, pick % 5 == 4);
@@ -31,12 +34,14 @@ RandomOperatorChoice(@Nullable Integer tenant, boolean onlyOld, boolean redacts)
     }
 
     boolean selects(Item row) {
-        return (tenant == null || tenant == row.tenant()) && (!onlyOld || row.isOld()) && (listed == null || listed.stream().map(Item::original).anyMatch(row.original()::equals));
+        return (tenant == null || tenant == row.tenant())
+                && (!onlyOld || row.isOld())
+                && (listed == null || listed.stream().map(Item::original).anyMatch(row.original()::equals));
     }
 
-RandomOperatorChoice listing(@Nullable Set<Item> rows) {
- return new RandomOperatorChoice(tenant, onlyOld, redacts, rows);
-}
+    RandomOperatorChoice listing(@Nullable Set<Item> rows) {
+        return new RandomOperatorChoice(tenant, onlyOld, redacts, rows);
+    }
 
     boolean changes(Item row) {
         return selects(row) && !(redacts && row.redacted());

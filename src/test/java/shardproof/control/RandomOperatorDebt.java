@@ -41,8 +41,6 @@ final class RandomOperatorDebt {
     /** Whether the shard is unaccounted for since a restore. */
     boolean blank;
 
-    
-
     RandomOperatorDebt copy() {
         var copy = new RandomOperatorDebt();
         copy.required = required;
@@ -56,7 +54,7 @@ final class RandomOperatorDebt {
         copy.defaultFixed = defaultFixed;
         copy.keptUntil = keptUntil;
         copy.blank = blank;
-        
+
         return copy;
     }
 
@@ -66,8 +64,7 @@ final class RandomOperatorDebt {
 
         Set<Item> left = after(open, archive);
 
-        Set<Item> settled = Sets.intersection(archive, left);
-        if (!Collections.disjoint(settled, forbidden)) {
+        if (hasReturned(archive, open)) {
             return RETURN;
         }
         // A redacted row whose original is back has been judged above.
@@ -77,6 +74,11 @@ final class RandomOperatorDebt {
             return LOSS;
         }
         return released && !after(open, known).containsAll(left) ? GAIN : null;
+    }
+
+    /** Whether an erased row is back that no open erasure is about to take. */
+    boolean hasReturned(Set<Item> archive, List<RandomOperatorChoice> open) {
+        return !Collections.disjoint(Sets.intersection(archive, after(open, archive)), forbidden);
     }
 
     /** Whether the archive holds just the owed rows and some late ones, less any that open erasures select. */
@@ -92,7 +94,8 @@ final class RandomOperatorDebt {
     /** A verdict has compared a source, of which these rows have not passed the gate. */
     void compared(Set<Item> rows) {
         verified = Sets.difference(rows, erasedLate).immutableCopy();
-        know(rows); blank = false;
+        know(rows);
+        blank = false;
     }
 
     void gated(Set<Item> rows, boolean release, RandomOperatorJobFile job) {
@@ -105,9 +108,12 @@ final class RandomOperatorDebt {
         owesPriority |= job.priority() != null;
     }
 
-    void accepted(Predicate<Item> scope, Set<Item> archive) { Set<Item> present = Sets.filter(archive, scope::test);
-forbidden = Sets.difference(forbidden, present).immutableCopy();
-if (!owes) { return; }
+    void accepted(Predicate<Item> scope, Set<Item> archive) {
+        Set<Item> present = Sets.filter(archive, scope::test);
+        forbidden = Sets.difference(forbidden, present).immutableCopy();
+        if (!owes) {
+            return;
+        }
         Set<Item> expected = Sets.filter(Sets.union(required, verified), scope::test);
         erasedLate = Sets.difference(Sets.union(erasedLate, expected), present).immutableCopy();
         required = Sets.union(Sets.filter(required, row -> !scope.test(row)), present)
@@ -117,11 +123,11 @@ if (!owes) { return; }
     }
 
     /** {@code listed} are the rows of this shard that it has changed, owed or not. */
-void erased(RandomOperatorChoice choice, Set<Item> listed) {
+    void erased(RandomOperatorChoice choice, Set<Item> listed) {
         erasedLate =
                 Sets.union(erasedLate, Sets.filter(verified, choice::changes)).immutableCopy();
-        forbidden =
-                Sets.union(Sets.union(forbidden, listed), Sets.filter(required, choice::changes)).immutableCopy();
+        forbidden = Sets.union(Sets.union(forbidden, listed), Sets.filter(required, choice::changes))
+                .immutableCopy();
         required = after(List.of(choice), required);
         verified = after(List.of(choice), verified);
         know(after(List.of(choice), known));
@@ -136,8 +142,6 @@ void erased(RandomOperatorChoice choice, Set<Item> listed) {
     void know(Set<Item> rows) {
         known = Sets.union(known, rows).immutableCopy();
     }
-
-
 
     /** What is left once some erasures are carried out. */
     static Set<Item> after(List<RandomOperatorChoice> erasures, Set<Item> rows) {

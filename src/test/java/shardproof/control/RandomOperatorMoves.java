@@ -66,9 +66,10 @@ final class RandomOperatorMoves {
     /**
      * Without a {@code START}, one job has released all, and its source is gone.
      *
-     * 
+     *
      */
-    static void run(List<RandomOperatorMove> moves, Consumer<String> log) { var oracle = new RandomOperatorOracle();
+    static void run(List<RandomOperatorMove> moves, Consumer<String> log) {
+        var oracle = new RandomOperatorOracle();
         try (var site = new RandomOperatorSite(oracle, line -> log.accept("    " + line));
                 var backups = new RandomOperatorBackups(site)) {
             var operator = new RandomOperatorMoves(site, backups);
@@ -305,8 +306,7 @@ final class RandomOperatorMoves {
         List<RandomOperatorJobFile> jobs = site.sharing(job);
         if (SHARDS.stream().anyMatch(shard -> old.shard(shard).isEmpty())
                 || jobs.stream().anyMatch(each -> each.part() != job.part())
-                || !site.jobs.values().stream().allMatch(site::mustPassAudit)
-                ) {
+                || !site.jobs.values().stream().allMatch(site::mustPassAudit)) {
             return;
         }
         RandomOperatorJobFile migration = job.withKeptUntil(FOR_GOOD)

@@ -23,8 +23,9 @@ class RandomOperatorMovesTest {
     private static final int LEAST_SEEDS = 100;
     private static final long FIRST = Long.getLong("moves.first", 0);
     private static final int SEEDS = Integer.getInteger("moves.seeds", LEAST_SEEDS);
-    private static final RandomOperatorHunt<RandomOperatorMove> HUNT = new RandomOperatorHunt<>(RandomOperatorMovesTest.class, RandomOperatorMoves::run);
-    private static final String CHECKED_ROW_WITHOUT_VALUES =
+    private static final RandomOperatorHunt<RandomOperatorMove> HUNT =
+            new RandomOperatorHunt<>(RandomOperatorMovesTest.class, RandomOperatorMoves::run);
+    private static final String CHECKED_ROW_AFTER_A_RESTORE =
             "ERASE 0 13, TOP_UP 4 23, ROLL_BACK 4 107, ROLL_BACK 0 24, TOP_UP 6 76";
 
     @Test
@@ -150,7 +151,6 @@ class RandomOperatorMovesTest {
     }
 
     @Test
-    @KnownBug("a sound archive fails once an erasure is withdrawn whose gone rows a later one has selected too")
     void anOvertakenErasureCanBeWithdrawn() {
         assertThat(failure("ERASE 0 118, ERASE 0 97, WITHDRAW 0 3")).isNull();
     }
@@ -167,16 +167,15 @@ class RandomOperatorMovesTest {
     }
 
     @Test
-    void anErasureWithoutItsValuesStaysOpenWhileACheckedLateRowIsLeft() {
-        assertThat(lastStepOf(CHECKED_ROW_WITHOUT_VALUES))
+    void aRestoredErasureStaysOpenWhileACheckedLateRowIsLeft() {
+        assertThat(lastStepOf(CHECKED_ROW_AFTER_A_RESTORE))
                 .contains("release passed")
                 .doesNotContain("erasure closed", RandomOperatorDebt.RETURN);
     }
 
     @Test
-    @KnownBug("a top-up that is released with a selected late row owes it, if the erasure lacks its values then")
     void thatErasureCanBeCarriedOut() {
-        assertThat(failure(CHECKED_ROW_WITHOUT_VALUES)).isNull();
+        assertThat(failure(CHECKED_ROW_AFTER_A_RESTORE)).isNull();
     }
 
     @Test
@@ -210,13 +209,11 @@ class RandomOperatorMovesTest {
     }
 
     @Test
-    @KnownBug("an erasure waits for an overlapping one whose gone rows were put back and accepted")
     void anErasureClosesBesideOneThatHasNoLongerBegun() {
         assertThat(failure("ERASE 2 102, ACCEPT 8 111, MEND 8 52, ERASE 8 76")).isNull();
     }
 
     @Test
-    @KnownBug("the withdrawal of a begun redaction owes a value again that a second one has found redacted")
     void aSecondRedactionOutlastsTheWithdrawalOfTheFirst() {
         assertThat(HUNT.failure(RandomOperatorMove.parse("ERASE 0 84, CARRY_OUT 0 43, ERASE 0 39, WITHDRAW 0 85")))
                 .isNull();
@@ -238,6 +235,4 @@ class RandomOperatorMovesTest {
         String trace = HUNT.trace(steps);
         return trace.substring(trace.lastIndexOf(steps.getLast().verb() + ": "));
     }
-
-
 }

@@ -1,11 +1,10 @@
 package shardproof.control;
 
-import com.google.common.collect.Sets;
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
-
 import static shardproof.control.RandomOperatorArchive.SHARDS;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +21,6 @@ final class RandomOperatorOracle {
     final List<Erasure> erasures = new ArrayList<>();
 
     private final Map<String, List<RandomOperatorDebt>> debts = new TreeMap<>();
-
-    
 
     /** One that has not been withdrawn. */
     static final class Erasure {
@@ -42,10 +39,10 @@ final class RandomOperatorOracle {
         final Set<Integer> begunIn = new TreeSet<>();
 
         /** The rows that it has read in the archive of each part, changed or not. */
-final SetMultimap<Integer, Item> read = HashMultimap.create();
+        final SetMultimap<Integer, Item> read = HashMultimap.create();
 
-/** Whether a gate has passed without comparing one of its rows. */
-boolean builtUpon;
+        /** Whether a gate has passed without comparing one of its rows. */
+        boolean builtUpon;
 
         Erasure(String id, RandomOperatorChoice choice, Set<String> jobs) {
             this.id = id;
@@ -59,7 +56,8 @@ boolean builtUpon;
             copy.clearedFor.addAll(clearedFor);
             copy.finishedFor.addAll(finishedFor);
             copy.begunIn.addAll(begunIn);
-            copy.read.putAll(read); copy.builtUpon = builtUpon;
+            copy.read.putAll(read);
+            copy.builtUpon = builtUpon;
             return copy;
         }
     }
@@ -71,10 +69,6 @@ boolean builtUpon;
                 job, shards.stream().map(RandomOperatorDebt::copy).toList()));
         return copy;
     }
-
-
-
-
 
     /** By shard. */
     List<RandomOperatorDebt> debts(String job) {
@@ -111,9 +105,9 @@ boolean builtUpon;
                 .toList();
     }
 
-boolean isSound(String job, int shard, Set<Item> archive, Set<Item> late) {
- return debts(job).get(shard).isSound(archive, late, selected(job));
-}
+    boolean isSound(String job, int shard, Set<Item> archive, Set<Item> late) {
+        return debts(job).get(shard).isSound(archive, late, selected(job));
+    }
 
     boolean mustPassAudit(String job, int shard, Set<Item> archive) {
         RandomOperatorDebt debt = debts(job).get(shard);
@@ -124,21 +118,24 @@ boolean isSound(String job, int shard, Set<Item> archive, Set<Item> late) {
         erasures.forEach(erasure -> erasure.finishedFor.clear());
     }
 
-
-
-/** {@code part} is the job's. */
-void close(Erasure erasure, String job, int part) {
- erasure.openFor.remove(job);
- erasure.closedFor.add(job);
- for (int shard : SHARDS) {
-  debts(job).get(shard).erased(erasure.choice, Sets.filter(erasure.read.get(part), row -> row.shard() == shard && erasure.choice.changes(row)));
- }
-}
+    /** {@code part} is the job's. */
+    void close(Erasure erasure, String job, int part) {
+        erasure.openFor.remove(job);
+        erasure.closedFor.add(job);
+        for (int shard : SHARDS) {
+            debts(job)
+                    .get(shard)
+                    .erased(
+                            erasure.choice,
+                            Sets.filter(
+                                    erasure.read.get(part),
+                                    row -> row.shard() == shard && erasure.choice.changes(row)));
+        }
+    }
 
     /** Its rows are owed again. */
     void withdraw(Erasure erasure) {
         erasures.remove(erasure);
-        
     }
 
     /** A restore voids verdicts, and changes no debt. */

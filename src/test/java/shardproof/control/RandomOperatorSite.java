@@ -1,7 +1,5 @@
 package shardproof.control;
 
-import java.util.Collections;
-
 import static java.util.stream.Collectors.toSet;
 import static shardproof.control.RandomOperatorArchive.SHARDS;
 import static shardproof.control.RandomOperatorDebt.after;
@@ -176,16 +174,14 @@ final class RandomOperatorSite implements AutoCloseable {
             debt.keptUntil = debt.owes ? Math.max(debt.keptUntil, job.keptUntil()) : 0;
             if (passes(status, shard)) {
                 requireArchived(job, shard, waiting(job, shard));
-require(Collections.disjoint(archive(job).shard(shard), debt.forbidden), RandomOperatorDebt.RETURN, "%s", debt);
+                require(
+                        !debt.hasReturned(archive(job).shard(shard), oracle.selected(job.name())),
+                        RandomOperatorDebt.RETURN,
+                        "%s",
+                        debt);
                 debt.defaultFixed |= debt.released && job.priority() != null;
             } else {
-                require(
-                        !mustVerify(job, shard) ,
-                        SOUND_VERIFY,
-                        "%s %d, %s",
-                        job.name(),
-                        shard,
-                        debt);
+                require(!mustVerify(job, shard), SOUND_VERIFY, "%s %d, %s", job.name(), shard, debt);
             }
         }
         noteCompared(job, status.get());
@@ -206,7 +202,8 @@ require(Collections.disjoint(archive(job).shard(shard), debt.forbidden), RandomO
     }
 
     Optional<JobStatus> verifyUnchecked(RandomOperatorJobFile job) {
-        return ask(new Request.Verify(job.job(), null, SHARDS, false, false))
+        // A job file that names another archive is true of the files, so the archive has moved.
+        return ask(new Request.Verify(job.job(), null, SHARDS, false, false, Map.of(), true))
                 .map(_ -> status("verify", job, job.job(), SHARDS));
     }
 
@@ -224,7 +221,6 @@ require(Collections.disjoint(archive(job).shard(shard), debt.forbidden), RandomO
                             || (debt.hasErased(waiting(job, shard))
                                     && outcome.filter(it -> it.code() == Code.RELEASED_ROWS_DIFFER)
                                             .isPresent())
-                            
                             || !jobs.values().stream().allMatch(other -> keepsAllOf(job, other)),
                     SOUND_GATE,
                     "%s",
@@ -235,9 +231,11 @@ require(Collections.disjoint(archive(job).shard(shard), debt.forbidden), RandomO
         debt.gated(archived(job, shard, waiting(job, shard)), kind == Kind.RELEASE, job);
         exports.replaceAll(file -> file.isOf(job, shard) ? new Export(file.job, file.path, file.rows, true) : file);
         for (Erasure erasure : oracle.open(job.name())) {
- erasure.builtUpon |= erasure.begunIn.contains(shard) || archive(job).shard(shard).stream().anyMatch(row -> erasure.choice.selects(row) && !debt.required.contains(row));
-}
-oracle.changed();
+            erasure.builtUpon |= erasure.begunIn.contains(shard)
+                    || archive(job).shard(shard).stream()
+                            .anyMatch(row -> erasure.choice.selects(row) && !debt.required.contains(row));
+        }
+        oracle.changed();
         noteClosures();
         return true;
     }
@@ -267,14 +265,7 @@ oracle.changed();
                 debt.defaultFixed |= debt.released && job.priority() != null && !isMigrated(job);
             } else if (debt.owes) {
                 boolean sound = oracle.mustPassAudit(job.name(), shard, rows);
-                require(
-                        !sound ,
-                        SOUND_AUDIT,
-                        "%s %d has %s, %s",
-                        job.name(),
-                        shard,
-                        rows,
-                        debt);
+                require(!sound, SOUND_AUDIT, "%s %d has %s, %s", job.name(), shard, rows, debt);
             }
         }
         noteClosures();
@@ -340,12 +331,7 @@ oracle.changed();
         if (inFolder == 0) {
             erasure.finishedFor.add(job.name());
         }
-        require(
-                !erasure.finishedFor.containsAll(erasure.openFor)
-                        ,
-                CLOSURE,
-                "%s stays open",
-                erasure.id);
+        require(!erasure.finishedFor.containsAll(erasure.openFor), CLOSURE, "%s stays open", erasure.id);
         require(
                 Objects.requireNonNullElse(audit.erasures(), List.<JobStatus.OpenErasure>of()).stream()
                         .filter(each -> each.id().equals(erasure.id))

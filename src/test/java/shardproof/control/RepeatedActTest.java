@@ -37,8 +37,6 @@ class RepeatedActTest extends OnErasures {
         assertThat(erase(tenants(3, 4)).id()).isNotEqualTo(first.id());
     }
 
-
-
     @Test
     void anEraseWhoseCallerLeavesKeepsNoValue() throws Exception {
         var leader = new LoneLeader(site);
@@ -137,8 +135,6 @@ class RepeatedActTest extends OnErasures {
         site.delete("state/work/scratch");
         assertThat(audit().erasures()).hasSize(2);
     }
-
-
 
     private Request<Reply.Acted> named(Selection rows, boolean gone) {
         return new Request.Named<>(

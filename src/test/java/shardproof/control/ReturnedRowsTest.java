@@ -151,8 +151,7 @@ class ReturnedRowsTest extends OnErasures {
 
     @ParameterizedTest
     @CsvSource({"false, false", "false, true", "true, false"})
-    void noKeyIndexIsNeededToTellThemFromLateRows(boolean neverVerified, boolean accepted)
-            throws Exception {
+    void noKeyIndexIsNeededToTellThemFromLateRows(boolean neverVerified, boolean accepted) throws Exception {
         check();
         if (neverVerified) {
             site.write(archive(3), Row.range(3, 1, 4));
@@ -167,7 +166,8 @@ class ReturnedRowsTest extends OnErasures {
         site.write(archive(3), Row.range(3, erased, erased));
         assertThat(finding()).isEqualTo("0 released-rows-differ");
 
- site.delete(archive(3)); writeLate(0, 4);
+        site.delete(archive(3));
+        writeLate(0, 4);
         var _ = accepted ? recorded(ask(null, true, false, 0)) : site.verify();
 
         passes();
@@ -177,7 +177,9 @@ class ReturnedRowsTest extends OnErasures {
     @ValueSource(booleans = {false, true})
     void aLateRowDoesNotHideThatAnErasureHasBegun(boolean begun) throws Exception {
         releaseAll();
-        site.write(archive(3) + "-9", Row.range(3, 9, 9)); ActRecord first = erase(tenants(3)); if (begun) {
+        site.write(archive(3) + "-9", Row.range(3, 9, 9));
+        ActRecord first = erase(tenants(3));
+        if (begun) {
             site.write(archive(3), Row.range(3, 2, 3));
         }
         erase(matching("body", "body 3/1", "body 0/1"));
@@ -188,11 +190,11 @@ class ReturnedRowsTest extends OnErasures {
         recorded(withdraw(first));
         site.delete(archive(3) + "-9");
         // The second erasure has read the row 3/1 only if the first had not begun.
-site.write(archive(3), Row.range(3, begun ? 1 : 2, 3));
+        site.write(archive(3), Row.range(3, begun ? 1 : 2, 3));
 
-passes();
-site.write(archive(3), Row.range(3, begun ? 2 : 1, 3));
-assertThat(finding()).isEqualTo("0 released-rows-differ");
+        passes();
+        site.write(archive(3), Row.range(3, begun ? 2 : 1, 3));
+        assertThat(finding()).isEqualTo("0 released-rows-differ");
     }
 
     @ParameterizedTest
@@ -331,34 +333,34 @@ assertThat(finding()).isEqualTo("0 released-rows-differ");
         passes();
     }
 
-@Test
-void aListedLateRowMayGoAlthoughItWasReleasedAfterAWipe() throws Exception {
- releaseAll();
- writeLate(0, 4);
- erase(tenants(0));
- site.delete("state/work/scratch");
- releaseAll();
+    @Test
+    void aListedLateRowMayGoAlthoughItWasReleasedAfterAWipe() throws Exception {
+        releaseAll();
+        writeLate(0, 4);
+        erase(tenants(0));
+        site.delete("state/work/scratch");
+        releaseAll();
 
- site.delete("archive/workspace=0");
+        site.delete("archive/workspace=0");
 
- passes();
-}
+        passes();
+    }
 
     @Test
     void theRestOfAReleasedSourceClosesNoErasure() throws Exception {
         site.verifyAndRelease();
         ActRecord erasure = erase(tenants(3));
-wipeBesideHalfASource();
+        wipeBesideHalfASource();
 
-site.verify();
+        site.verify();
 
-assertThat(audit().erasures()).hasSize(1);
-assertThat(ask(tenants(3), false, false).code()).isEqualTo(Code.ERASURE_OPEN);
-site.delete(archive(3));
-site.delete(archive(0) + "-4");
-site.delete("source");
-recorded(retire(erasure));
-passes();
+        assertThat(audit().erasures()).hasSize(1);
+        assertThat(ask(tenants(3), false, false).code()).isEqualTo(Code.ERASURE_OPEN);
+        site.delete(archive(3));
+        site.delete(archive(0) + "-4");
+        site.delete("source");
+        recorded(retire(erasure));
+        passes();
         site.write(archive(3), Row.all(3));
         assertThat(finding()).isEqualTo("0 released-rows-differ");
     }
@@ -371,8 +373,8 @@ passes();
         site.delete("state/work/scratch");
         writeLate(0, 4);
         releaseAll();
-        
-passes();
+
+        passes();
     }
 
     @Test
@@ -384,17 +386,17 @@ passes();
         assertThat(Site.verdicts(site.verify()).getFirst()).isEqualTo(Verdict.VERIFIED);
     }
 
-/** Nothing tells that from their deletion. */
-@Test
-void rowsThatAFileServerHasHiddenFailTheAuditOnceTheyShowAgain() throws Exception {
- releaseAll();
- erase(tenants(3));
- site.move(archive(3), "unmounted");
- passes();
- site.move("unmounted", archive(3));
+    /** Nothing tells that from their deletion. */
+    @Test
+    void rowsThatAFileServerHasHiddenFailTheAuditOnceTheyShowAgain() throws Exception {
+        releaseAll();
+        erase(tenants(3));
+        site.move(archive(3), "unmounted");
+        passes();
+        site.move("unmounted", archive(3));
 
- assertThat(finding()).isEqualTo("0 released-rows-differ");
-}
+        assertThat(finding()).isEqualTo("0 released-rows-differ");
+    }
 
     private void wipeBesideHalfASource() throws IOException {
         site.delete(Site.source(0));

@@ -1,7 +1,5 @@
 package shardproof.control;
 
-import shardproof.common.Code;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 
@@ -10,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import shardproof.certificate.ActRecord;
+import shardproof.common.Code;
 import shardproof.reconcile.Verdict;
 
 /** Rows that were erased for good, or that an erasure hid from a top-up, are surplus until a verdict or an act admits them. */
@@ -86,15 +85,15 @@ class SurplusRowsTest extends OnErasures {
             erase(matching("body", "body 0/1"));
         }
         if (origin == Origin.HIDDEN) {
- site.write(SURPLUS, Row.range(3, 9, 9));
-}
-ActRecord erasure = erase(tenants(3));
-if (origin == Origin.HIDDEN) {
- writeLate(0, 4);
- releaseAll();
- assertThat(withdraw(erasure).code()).isEqualTo(Code.OBLIGATION_RELEASED);
- site.delete(archive(3));
- recorded(retire(erasure));
+            site.write(SURPLUS, Row.range(3, 9, 9));
+        }
+        ActRecord erasure = erase(tenants(3));
+        if (origin == Origin.HIDDEN) {
+            writeLate(0, 4);
+            releaseAll();
+            assertThat(withdraw(erasure).code()).isEqualTo(Code.OBLIGATION_RELEASED);
+            site.delete(archive(3));
+            recorded(retire(erasure));
         } else {
             site.delete(archive(3));
             assertThat(new Auditor(site).findings()).isEqualTo(PASSED);

@@ -56,10 +56,11 @@ class TopUpDuringErasureTest extends OnErasures {
         site.verify(0);
         assertThat(site.deletable(0)).containsExactly(LATE);
 
-site.delete(LATE); site.delete(archive(3));
-assertThat(new Auditor(site).findings()).startsWith("0 released-rows-differ");
-site.write(archive(3), Row.range(3, 4, 4));
+        site.delete(LATE);
+        site.delete(archive(3));
+        assertThat(new Auditor(site).findings()).startsWith("0 released-rows-differ");
+        site.write(archive(3), Row.range(3, 4, 4));
 
-passes();
+        passes();
     }
 }

@@ -1,7 +1,5 @@
 package shardproof.control;
 
-import shardproof.common.Code;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 
@@ -14,30 +12,36 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.certificate.ActRecord;
+import shardproof.common.Code;
 import shardproof.job.Selection;
 
 /** After a withdrawal, the archive owes what it would if that erasure had never been announced. */
 class WithdrawnErasureTest extends OnErasures {
 
-
-private static final List<Selection> OVERLAPPING = List.of(tenants(3), idsBefore(3), matching("id", 2, 3));
+    private static final List<Selection> OVERLAPPING = List.of(tenants(3), idsBefore(3), matching("id", 2, 3));
 
     @ParameterizedTest
-@CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
-void oneOfThreeOverlappingErasuresIsCarriedOut(int kept, boolean begun) throws Exception {
- releaseAll();
- Predicate<Row> selected = List.<Predicate<Row>>of(row -> row.workspace() == 3, row -> row.id() < 3, row -> row.id() > 1).get(kept);
- List<ActRecord> acts = new ArrayList<>();
- for (Selection rows : OVERLAPPING) {
-  acts.add(erase(rows));
-  if (begun && acts.size() == kept + 1) {
-   site.write(archive(3), Row.all(3).stream().filter(row -> row.id() != 2).toList());
-  }
- }
- for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
-  site.write(archive(workspace), Row.all(workspace).stream().filter(selected.negate()).toList());
- }
- assertThat(new Auditor(site).findings()).isEqualTo(PASSED);
+    @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
+    void oneOfThreeOverlappingErasuresIsCarriedOut(int kept, boolean begun) throws Exception {
+        releaseAll();
+        Predicate<Row> selected = List.<Predicate<Row>>of(
+                        row -> row.workspace() == 3, row -> row.id() < 3, row -> row.id() > 1)
+                .get(kept);
+        List<ActRecord> acts = new ArrayList<>();
+        for (Selection rows : OVERLAPPING) {
+            acts.add(erase(rows));
+            if (begun && acts.size() == kept + 1) {
+                site.write(
+                        archive(3),
+                        Row.all(3).stream().filter(row -> row.id() != 2).toList());
+            }
+        }
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            site.write(
+                    archive(workspace),
+                    Row.all(workspace).stream().filter(selected.negate()).toList());
+        }
+        assertThat(new Auditor(site).findings()).isEqualTo(PASSED);
 
         acts.remove(kept);
         for (ActRecord mistake : acts) {
@@ -91,12 +95,12 @@ void oneOfThreeOverlappingErasuresIsCarriedOut(int kept, boolean begun) throws E
             writeLate(lateTenant, id);
             releaseAll();
         }
-        
 
         for (int workspace : List.of(0, 3)) {
             site.delete("archive/workspace=" + workspace);
-            site.write(archive(workspace), Row.range(workspace, 1, workspace == lateTenant ? 5 : 3)); }
-takeBack(mistake);
+            site.write(archive(workspace), Row.range(workspace, 1, workspace == lateTenant ? 5 : 3));
+        }
+        takeBack(mistake);
 
         passes();
         site.write(archive(lateTenant), Row.range(lateTenant, 1, 4));
@@ -114,11 +118,11 @@ takeBack(mistake);
             writeLate(0, lastId);
         }
         releaseAll();
-        
 
         site.delete("archive/workspace=0");
-        site.write(archive(0), Row.range(0, 1, lastId)); site.write(archive(3), Row.all(3));
-takeBack(mistake);
+        site.write(archive(0), Row.range(0, 1, lastId));
+        site.write(archive(3), Row.all(3));
+        takeBack(mistake);
 
         passes();
     }
@@ -193,7 +197,9 @@ takeBack(mistake);
             site.delete(Site.source(3) + "-" + id);
         }
         writeLate(3, 6);
-        releaseAll(); site.write(archive(3), Row.all(3)); takeBack(mistake);
+        releaseAll();
+        site.write(archive(3), Row.all(3));
+        takeBack(mistake);
 
         for (int last : List.of(4, 5)) {
             site.write(archive(3) + "-twice", Row.range(3, 4, last));
@@ -237,7 +243,9 @@ takeBack(mistake);
                 }
             }
         }
-        releaseAll(); site.write(archive(3), Row.all(3)); takeBack(mistake);
+        releaseAll();
+        site.write(archive(3), Row.all(3));
+        takeBack(mistake);
 
         for (int id : late) {
             site.write(archive(3) + "-" + id, List.of(Row.of(3, id), Row.of(3, id)));
@@ -246,15 +254,15 @@ takeBack(mistake);
             assertThat(audit().lastAudit().passed()).as("without %d", id).isFalse();
             site.write(archive(3) + "-" + id, Row.range(3, id, id));
         }
-        
+
         passes();
     }
 
     /** A withdrawal across such a gate is refused, and the steps that the refusal names make the rows that were put back owed. */
-private void takeBack(ActRecord mistake) throws Exception {
- assertThat(withdraw(mistake).code()).isEqualTo(Code.OBLIGATION_RELEASED);
- recorded(retire(mistake));
- assertThat(new Auditor(site).findings()).startsWith("0 released-rows-differ");
- recorded(ask(null, true, false, 0, 1));
-}
+    private void takeBack(ActRecord mistake) throws Exception {
+        assertThat(withdraw(mistake).code()).isEqualTo(Code.OBLIGATION_RELEASED);
+        recorded(retire(mistake));
+        assertThat(new Auditor(site).findings()).startsWith("0 released-rows-differ");
+        recorded(ask(null, true, false, 0, 1));
+    }
 }
