@@ -26,5 +26,6 @@ files finds the users. It deletes before it compiles, so a failed run leaves the
 So the goal is met except for the most used classes. The 106 s came from busier cores, so the CPU seconds are the fairer comparison: 116 against 13 to 31.
 Comparing signatures before and after would spare the users of a class whose body alone has changed. That was not built.
 
-**What it can miss.** A file that reaches a changed member only through a subclass names only the subclass. The whole suite therefore
-still compiles everything, which Error Prone needs anyway.
+**A wrong guess.** I took direct users for enough, apart from inheritance. Within the hour a raised `ReaderVersion.CURRENT` left stale
+classes: `Decision.READER` copies it, and the users of that copy name only `Decision`. A file that copies a changed class's constant, or inherits from it,
+now counts as changed itself. The table above was measured before that. The test is a pattern in the source, so the whole suite still compiles everything, which Error Prone needs anyway.

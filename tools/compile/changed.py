@@ -1,6 +1,6 @@
 """Compiles the Java files that have changed, and those that use them, into Maven's folders (journal/changed-files.md).
 
-A class that reaches a changed one only by inheritance can be missed, so the whole suite compiles everything afresh.
+The whole suite does not rely on this, and compiles everything afresh.
 """
 
 import os
@@ -46,16 +46,34 @@ def is_outdated(source: Path, files: list[Path]) -> bool:
     return not source.exists() or source.stat().st_mtime_ns > min(file.stat().st_mtime_ns for file in files)
 
 
+def classes_named_in(files: list[Path]) -> set[str]:
+    return {
+        name.decode() for file in files for name in re.findall(rb"shardproof/[a-z0-9/]*[A-Z]\w*", file.read_bytes())
+    }
+
+
+def passes_on(source: Path, names: set[str]) -> bool:
+    """Whether a file inherits from one of these classes or copies its constant. Its own users do not name that class."""
+    simple = "|".join(name.rpartition("/")[2] for name in names)
+    heads = r"\b(?:extends|implements)\b[^{;(]*|\b(?:int|long|double|boolean|char|String) [A-Z_0-9]+ =[^;(]*"
+    return re.search(rf"(?:{heads})\b(?:{simple})\b", source.read_text(encoding="utf-8")) is not None
+
+
 def delete_outdated_classes() -> None:
     """Deleting comes first, so that a run after a failed one still knows what to compile."""
     compiled = [(tree, name, files) for tree in TREES for name, files in class_files(tree).items()]
     changed = {name for tree, name, files in compiled if is_outdated(tree.sources / f"{name}.java", files)}
     if not changed:
         return
-    named = {name.encode() for name in changed}
+    uses = {name: classes_named_in(files) for _, name, files in compiled}
+    while more := {
+        name
+        for tree, name, _ in compiled
+        if name not in changed and (used := uses[name] & changed) and passes_on(tree.sources / f"{name}.java", used)
+    }:
+        changed |= more
     for _, name, files in compiled:
-        used = (re.findall(rb"shardproof/[a-z0-9/]*[A-Z]\w*", file.read_bytes()) for file in files)
-        if name in changed or any(not named.isdisjoint(names) for names in used):
+        if name in changed or uses[name] & changed:
             for file in files:
                 file.unlink()
 
