@@ -26,6 +26,7 @@ import shardproof.api.JobStatus;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
 import shardproof.certificate.Certificate;
+import shardproof.certificate.Envelope;
 import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.control.WatchedStore.Moment;
@@ -71,7 +72,7 @@ class SecondWorkerTest extends OnNodes {
 
         assertThat(site.release(0, null).refusal()).isNull();
         assertThat(listings).hasValue(1);
-        assertThat(Certificate.parse(site.shardState(0).statement()).terms().findValues("assume"))
+        assertThat(Certificate.parse(Envelope.claimed(site.certificate(0))).terms().findValues("assume"))
                 .hasSize(2)
                 .allMatch(assumed -> assumed.toString().contains("one-store"));
     }
