@@ -72,7 +72,9 @@ class SecondWorkerTest extends OnNodes {
 
         assertThat(site.release(0, null).refusal()).isNull();
         assertThat(listings).hasValue(1);
-        assertThat(Certificate.parse(Envelope.claimed(site.certificate(0))).terms().findValues("assume"))
+        assertThat(Certificate.parse(Envelope.claimed(site.certificate(0)))
+                        .terms()
+                        .findValues("assume"))
                 .hasSize(2)
                 .allMatch(assumed -> assumed.toString().contains("one-store"));
     }
