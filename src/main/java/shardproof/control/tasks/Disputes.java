@@ -26,6 +26,8 @@ import shardproof.task.ManifestResult;
 import shardproof.task.Result;
 import shardproof.task.ScanResult;
 import shardproof.task.ScanTask;
+import shardproof.task.CompareTask;
+import shardproof.workstore.Ref;
 
 /**
  * Has a shard's work done again when its results contradict each other, which only a worker's error can cause. A scan
@@ -39,8 +41,8 @@ public final class Disputes {
 
     private final Session session;
 
-    /** Who has scanned each chunk, unless the scan has inherited the work of others. */
-    private final Map<Chunk, String> scannedBy = new HashMap<>();
+    /** By its summary, who has made each scan, unless it has inherited the work of others. */
+    private final Map<Ref, String> scannedBy = new HashMap<>();
 
     /** The shards of which a drill-down has found rows in each of the archive's chunks. */
     private final Map<Chunk, BitSet> drilled = new HashMap<>();
@@ -91,7 +93,7 @@ public final class Disputes {
                 if (isInDoubt(kept, wholeArchive)) {
                     ids.add(id);
                     if (kept.result() instanceof ScanResult.Scanned scan && session.scans.isCurrent(id, scan)) {
-                        disputed.put(scan.chunk(), new Vote(scannedBy.get(scan.chunk()), scan.checksum()));
+                        disputed.put(scan.chunk(), new Vote(scannedBy.get(scan.summary()), scan.checksum()));
                     }
                 }
             });
@@ -110,6 +112,12 @@ public final class Disputes {
             return !archive || wholeArchive || (shards != null && shards.intersects(raised));
         }
         return kept.result() instanceof CompareResult || kept.result() instanceof ManifestResult.Paged;
+    }
+
+    /** A worker with a lasting fault would bear out its own scan, and have sound rows listed as altered. */
+    WorkerChoice secondReader(CompareTask.Extract task) {
+        Set<String> first = task.scans().stream().map(scan -> scannedBy.get(scan.summary())).filter(Objects::nonNull).collect(Collectors.toSet());
+        return !first.isEmpty() && session.scheduler.hasWorkerBesides(session.job.name(), first) ? WorkerChoice.avoiding(first) : WorkerChoice.any();
     }
 
     /** Runs a scan through {@code first}, and through {@code again} too if it contradicts a disputed one. */
@@ -142,7 +150,7 @@ public final class Disputes {
             if (result instanceof ScanResult.Scanned scan) {
                 String worker = task.base() == null ? choice.finisherId() : null;
                 votes.add(new Vote(worker, scan.checksum()));
-                scannedBy.compute(task.chunk(), (_, _) -> worker);
+                scannedBy.compute(scan.summary(), (_, _) -> worker);
             }
             return result;
         });

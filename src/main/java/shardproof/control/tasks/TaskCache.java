@@ -16,6 +16,7 @@ import shardproof.ledger.KeptResult;
 import shardproof.ledger.TaskCommand;
 import shardproof.task.Assignment;
 import shardproof.task.CompareResult;
+import shardproof.task.CompareTask;
 import shardproof.task.Report;
 import shardproof.task.Result;
 import shardproof.task.ScanResult;
@@ -96,12 +97,14 @@ public final class TaskCache {
     }
 
     private CompletableFuture<Result> start(String id, int owner, Task<?> task) {
-        return task instanceof ScanTask.Scan scan
-                ? session.disputes.scan(
+        return switch (task) {
+            case ScanTask.Scan scan -> session.disputes.scan(
                         scan,
                         choice -> schedule(id, owner, task, choice),
-                        choice -> schedule(session.environment.randomId(), owner, task, choice))
-                : schedule(id, owner, task, WorkerChoice.any());
+                        choice -> schedule(session.environment.randomId(), owner, task, choice));
+            case CompareTask.Extract read -> schedule(id, owner, task, session.disputes.secondReader(read));
+            default -> schedule(id, owner, task, WorkerChoice.any());
+        };
     }
 
     /** Like {@link Session#run(Task)}, with a say in which worker runs it. */
