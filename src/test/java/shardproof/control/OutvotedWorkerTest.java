@@ -12,17 +12,18 @@ import static shardproof.reconcile.Verdict.VERIFIED;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
-import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,12 +34,11 @@ import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.common.Code;
 import shardproof.job.FileRole;
+import shardproof.reconcile.Side;
+import shardproof.task.CompareTask;
 import shardproof.task.JobContext;
 import shardproof.task.ScanTask;
 import shardproof.task.Task;
-import shardproof.task.CompareTask;
-import shardproof.reconcile.Side;
-import org.junit.jupiter.api.RepeatedTest;
 import shardproof.worker.TaskRunner;
 import shardproof.worker.Worker;
 import shardproof.worker.runtime.TaskContext;
@@ -89,7 +89,10 @@ class OutvotedWorkerTest extends OnSite {
 
     @RepeatedTest(6)
     void aWorkerDoesNotBearOutItsOwnWrongScan() {
-        miscomputing(3, task -> isScanOf(1, task) || (task instanceof CompareTask.Extract read && read.side() == Side.SOURCE), 1000);
+        miscomputing(
+                3,
+                task -> isScanOf(1, task) || (task instanceof CompareTask.Extract read && read.side() == Side.SOURCE),
+                1000);
 
         assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
     }
@@ -163,12 +166,11 @@ class OutvotedWorkerTest extends OnSite {
         var left = new AtomicInteger(errors);
         for (String name : NAMES.subList(0, count)) {
             Worker.Runner runner = (assignment, context, beforeFile) -> {
-                boolean errs = which.test(assignment.task())
-                        && isBad(name)
-                        && left.getAndDecrement() > 0;
+                boolean errs = which.test(assignment.task()) && isBad(name) && left.getAndDecrement() > 0;
                 return TaskRunner.run(assignment, errs ? withOtherSlots(name) : context, beforeFile);
             };
-            workers.add(Worker.start(name, api, site.store, site.path(name), 2, Executors.newCachedThreadPool(), runner));
+            workers.add(
+                    Worker.start(name, api, site.store, site.path(name), 2, Executors.newCachedThreadPool(), runner));
         }
         awaitWorkers(_ -> true);
     }
@@ -176,8 +178,10 @@ class OutvotedWorkerTest extends OnSite {
     private TaskContext withOtherSlots(String name) {
         Reply.Context told = api.call(new Request.Context("notes"));
         JobContext job = told.context();
-        var wrong = new JobContext(job.id(), job.job(), job.hashKey(), job.slots().reversed());
-        return new TaskContext(new Reply.Context(wrong, told.revision(), told.workFolder()), site.store, site.path(name), 2, 1 << 30);
+        var wrong =
+                new JobContext(job.id(), job.job(), job.hashKey(), job.slots().reversed());
+        return new TaskContext(
+                new Reply.Context(wrong, told.revision(), told.workFolder()), site.store, site.path(name), 2, 1 << 30);
     }
 
     /** The first worker to ask is the bad one. It waits until the others have answered the question that admits them to the job. */
@@ -199,6 +203,9 @@ class OutvotedWorkerTest extends OnSite {
     }
 
     private void awaitWorkers(Predicate<Reply.WorkerStatus> ready) {
-        Site.await(() -> api.call(new Request.Overview()).workers().stream().filter(ready).count() == workers.size());
+        Site.await(() -> api.call(new Request.Overview()).workers().stream()
+                        .filter(ready)
+                        .count()
+                == workers.size());
     }
 }

@@ -22,11 +22,11 @@ import shardproof.ledger.KeptResult;
 import shardproof.ledger.TaskCommand;
 import shardproof.task.Chunk;
 import shardproof.task.CompareResult;
+import shardproof.task.CompareTask;
 import shardproof.task.ManifestResult;
 import shardproof.task.Result;
 import shardproof.task.ScanResult;
 import shardproof.task.ScanTask;
-import shardproof.task.CompareTask;
 import shardproof.workstore.Ref;
 
 /**
@@ -116,8 +116,13 @@ public final class Disputes {
 
     /** A worker with a lasting fault would bear out its own scan, and have sound rows listed as altered. */
     WorkerChoice secondReader(CompareTask.Extract task) {
-        Set<String> first = task.scans().stream().map(scan -> scannedBy.get(scan.summary())).filter(Objects::nonNull).collect(Collectors.toSet());
-        return !first.isEmpty() && session.scheduler.hasWorkerBesides(session.job.name(), first) ? WorkerChoice.avoiding(first) : WorkerChoice.any();
+        Set<String> first = task.scans().stream()
+                .map(scan -> scannedBy.get(scan.summary()))
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
+        return !first.isEmpty() && session.scheduler.hasWorkerBesides(session.job.name(), first)
+                ? WorkerChoice.avoiding(first)
+                : WorkerChoice.any();
     }
 
     /** Runs a scan through {@code first}, and through {@code again} too if it contradicts a disputed one. */

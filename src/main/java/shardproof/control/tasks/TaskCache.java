@@ -98,7 +98,8 @@ public final class TaskCache {
 
     private CompletableFuture<Result> start(String id, int owner, Task<?> task) {
         return switch (task) {
-            case ScanTask.Scan scan -> session.disputes.scan(
+            case ScanTask.Scan scan ->
+                session.disputes.scan(
                         scan,
                         choice -> schedule(id, owner, task, choice),
                         choice -> schedule(session.environment.randomId(), owner, task, choice));

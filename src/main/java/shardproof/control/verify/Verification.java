@@ -347,7 +347,7 @@ public final class Verification {
                 .filter(_ -> round.failures.faults.isEmpty())
                 .toList());
         faults = refused ? List.copyOf(round.failures.faults) : List.of();
-        if (open(state).isEmpty() && !hooks.isAuditOpen()) {
+        if (open(state).isEmpty() && !hooks.isAuditOpen() && !reviewsOverruledDoubt(state)) {
             return Futures.done();
         }
         String map = session.job.mapSha256();
@@ -366,6 +366,24 @@ public final class Verification {
             return session.forgetObjects(round.failures.lost).thenCompose(forgotten -> round(Futures::done));
         }
         return Futures.done();
+    }
+
+    /** Another worker has read the files that one could not, but only a round that begins after a doubt can end it. */
+    private boolean reviewsOverruledDoubt(JobState state) {
+        List<Integer> standing = scope().stream()
+                .filter(shard -> state.shard(shard).standing() != null)
+                .toList();
+        if (state.doubt() == null
+                || standing.isEmpty()
+                || doubtRounds >= MAX_DOUBT_ROUNDS
+                || Objects.requireNonNull(lastListing).chunks().get(FileRole.ARCHIVE).stream()
+                        .anyMatch(files -> session.scans.scanned(files.chunk()) == null)) {
+            return false;
+        }
+        doubtRounds++;
+        toReview.addAll(standing);
+        standing.forEach(settled::remove);
+        return true;
     }
 
     /** The shards that still need a round. */
