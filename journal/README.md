@@ -42,6 +42,8 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Leads on restores, recovery and the gate](leads-of-restores.md)
 - [When a gate repeats a test](premises-of-a-gate.md)
 - [The leads about erasures](leads-of-erasures.md)
+- [A permission rests on recorded facts](recorded-facts.md)
+- [The guarded deletion takes only the very files that were released](deleting-the-very-files.md)
 
 ## Whom to believe
 
