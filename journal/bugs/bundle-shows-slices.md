@@ -6,6 +6,6 @@
 
 **Cause.** The slices are copied like the nodes of a manifest, which are meant to be tested without the passphrase.
 
-**Fix.** None was tried. **The bug is open.** Each could be encrypted under a key from the sealed part, in a folder like `keys/`. That changes the format of the only backup, and too little time was left to test it.
+**Fix.** A bundle now encrypts every object that is no manifest. [The design](../reports-claim-what-they-compared.md) has the reasons.
 
-**Test.** `OpenBundledSlicesTest`, which is expected to fail.
+**Test.** `BundledSlicesTest`.

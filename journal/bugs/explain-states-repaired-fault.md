@@ -1,4 +1,4 @@
-# `explain` states a repaired fault as present (open)
+# `explain` states a repaired fault as present
 
 **Found by** the tester who followed the manual as a newcomer (a model). 0.7.0 has it too.
 
@@ -7,4 +7,6 @@ A missing row that has been copied is still called missing. No row is lost while
 
 **Cause.** Its first line gives the last verdict's kind in the present tense, and nothing compares that with the files as they are now.
 
-**Fix and test.** None. The find was overlooked until too late. `explain` should say what the verdict found, and ask for `verify` if the copies no longer fit that.
+**Fix.** `explain` holds each file to its manifest's version, and otherwise asks for `verify`. [The design](../reports-claim-what-they-compared.md) has the reasons.
+
+**Test.** `ExplainAdviceTest.aRepairedFileIsNotExplainedByItsOldVerdict`.
