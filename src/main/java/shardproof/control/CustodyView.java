@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +28,7 @@ import shardproof.rules.Decision;
 import shardproof.rules.PlaceRule;
 import shardproof.rules.Release;
 import shardproof.rules.ShardState;
+import shardproof.rules.Trail;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.AdviceRule;
 import shardproof.rules.custody.AuditReport;
@@ -91,7 +93,12 @@ final class CustodyView {
     /** Whether any shard has an alarm, or lacks released rows. */
     boolean hasAlarm() {
         return custody.open().stream().anyMatch(owed -> owed.state() == Obligation.State.UNPROVED)
-                || Stream.concat(failures.keySet().stream(), custody.shards().stream())
+                || Stream.of(
+                                failures.keySet(),
+                                custody.shards(),
+                                job.trails().shards().keySet())
+                        .flatMap(Collection::stream)
+                        .distinct()
                         .anyMatch(shard -> !alarms(shard).isEmpty());
     }
 
@@ -106,9 +113,24 @@ final class CustodyView {
 
     private List<Alarm> alarms(int shard) {
         Failure failure = failure(shard);
-        return Stream.of(lastCopy(shard), failure == null ? unproved(shard) : alarmOf(failure))
+        return Stream.of(lastCopy(shard), failure == null ? unproved(shard) : alarmOf(failure), differingTable(shard))
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    /** An operator who has taken the database out of the job, and released the export alone, can compare it no more. */
+    private @Nullable Alarm differingTable(int shard) {
+        Trail.DifferingTable found = job.trails().of(shard).differingTable();
+        if (found == null || shard >= job.job().shardCount()) {
+            return null;
+        }
+        List<Release> releases = job.shard(shard).releases();
+        return releases.size() > found.releases() && releases.getLast().tables().isEmpty()
+                ? null
+                : new Alarm(
+                        found.finding().code(),
+                        "delete nothing from the table, which has passed no check since that of %s found: %s"
+                                .formatted(found.at(), found.finding().reason()));
     }
 
     /** The gate's refusal after an accepted loss, as far as the ledger can tell without a look at the source. */
@@ -180,13 +202,13 @@ final class CustodyView {
                         && !Collections.disjoint(act.obligations(), obligations));
     }
 
+    /** A later void does not undo this. Ledgers of earlier formats have only the verdict that stands. */
     private boolean isVerifiedSince(int shard, AuditReport report) {
-        String comparedAt = job.comparedAt();
-        return job.doubt() == null
+        boolean stands = job.doubt() == null
                 && shard < job.shards().size()
-                && job.shown(shard).verdict() == Verdict.VERIFIED
-                && comparedAt != null
-                && Instant.parse(comparedAt).isAfter(Instant.parse(report.at()));
+                && job.shown(shard).verdict() == Verdict.VERIFIED;
+        String verifiedAt = stands ? job.comparedAt() : job.trails().of(shard).verifiedAt();
+        return verifiedAt != null && Instant.parse(verifiedAt).isAfter(Instant.parse(report.at()));
     }
 
     /** An audit's advice may not fit what a later erasure or acceptance has left. */

@@ -372,13 +372,26 @@ final class JobLedger {
             }
             case TaskCommand command -> tasks.apply(command, shards.size());
             case ListingCommand command -> {
-                return record(command, version);
+                return notingVerified(record(command, version), version);
             }
             case VerdictCommand command -> {
-                return judge(command, version);
+                return notingVerified(judge(command, version), version);
             }
         }
         return Outcome.APPLIED;
+    }
+
+    /** A VERIFIED ends the alarm of an earlier audit that could not read the archive, and that must outlast the verdict. */
+    private Outcome notingVerified(Outcome outcome, int version) {
+        String listedAt = listings.comparedAt;
+        if (version >= Entry.CHECKPOINTED
+                && !custody.audits.isEmpty()
+                && listedAt != null
+                && listings.doubt == null
+                && listings.unread == null) {
+            trails = trails.verified(shards.verifiedAmong(job().shards()), listedAt);
+        }
+        return outcome;
     }
 
     private Outcome record(ListingCommand any, int version) {
@@ -421,6 +434,7 @@ final class JobLedger {
             case VerdictCommand.Reread command -> shards.reread(command.shard(), command.rows(), command.borneOut());
             case VerdictCommand.ReadReleases command ->
                 command.shards().forEach(read -> shards.read(read.shard(), read.generation(), read.reading()));
+            case VerdictCommand.NoteTable command -> trails = trails.tableCompared(command);
             case VerdictCommand.NoteMisplaced command -> {
                 return advice.noteMisplaced(command, version) ? Outcome.APPLIED : Outcome.UNMET;
             }

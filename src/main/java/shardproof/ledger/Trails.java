@@ -39,6 +39,14 @@ public record Trails(Map<Integer, Trail> shards) {
         return with(decided, (shard, trail) -> trail.decided(after.get(shard).verdict(), before.get(shard)));
     }
 
+    Trails verified(Collection<Integer> verified, String listedAt) {
+        return with(verified, (_, trail) -> trail.verified(listedAt));
+    }
+
+    Trails tableCompared(VerdictCommand.NoteTable command) {
+        return with(List.of(command.shard()), (_, trail) -> trail.tableCompared(command.differing()));
+    }
+
     Trails counted(Map<Integer, Trail.Deletable> counts) {
         Map<Integer, Trail> next = new TreeMap<>(shards);
         counts.forEach((shard, count) -> next.put(shard, of(shard).counted(count)));

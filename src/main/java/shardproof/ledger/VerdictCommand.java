@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.reconcile.Digest;
 import shardproof.rules.Decision;
 import shardproof.rules.Release;
+import shardproof.rules.Trail;
 import shardproof.rules.custody.Proofs;
 
 /** Gives, confirms or voids a job's verdicts. */
@@ -71,6 +72,10 @@ public sealed interface VerdictCommand extends Command.OfJob {
     record ReadReleases(String job, List<ReadRelease> shards) implements VerdictCommand {}
 
     record ReadRelease(int shard, long generation, Release.Reading reading) {}
+
+    /** Records that a gate has found the table of a shard's export {@code differing}, or equal if that is null. The verdict stands. */
+    @JsonTypeName("NoteTable")
+    record NoteTable(String job, int shard, Trail.@Nullable DifferingTable differing) implements VerdictCommand {}
 
     /** Remembers the shard column's values of source rows that were reported as misplaced, and as archived. */
     @JsonTypeName("Misplaced")

@@ -2,6 +2,7 @@ package shardproof.rules;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Refusal;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Verdict;
 
@@ -11,13 +12,17 @@ import shardproof.reconcile.Verdict;
  * @param sourcePath the source's path at its last listing, empty if the job gave none; null before the first
  * @param mostFiles the most data files that a listing has shown under that path since the last VERIFIED
  * @param mismatched whether the shard has been MISMATCH since a release, and not VERIFIED since
+ * @param verifiedAt the last listing at which the shard stood VERIFIED and in no doubt. It is kept once the job has had an audit.
+ * @param differingTable set from a gate that found the export's table to differ until one finds it equal
  */
 public record Trail(
         @Nullable String sourcePath,
         long mostFiles,
         boolean mismatched,
-        @Nullable Deletable deletable) {
-    public static final Trail NONE = new Trail(null, 0, false, null);
+        @Nullable Deletable deletable,
+        @Nullable String verifiedAt,
+        @Nullable DifferingTable differingTable) {
+    public static final Trail NONE = new Trail(null, 0, false, null, null, null);
 
     /**
      * How many files a release of one source would print, at a listing of {@code dataFiles} files.
@@ -32,24 +37,42 @@ public record Trail(
             long count,
             @Nullable Digest listing) {}
 
+    /**
+     * What a gate has found against the table from which the source was exported.
+     *
+     * @param releases how many releases the shard had then
+     */
+    public record DifferingTable(String at, Refusal finding, int releases) {}
+
     /** After a listing that showed {@code dataFiles}, of a shard that was as {@code before}. */
     public Trail listed(@Nullable String path, ShardState before, long dataFiles) {
         String listedPath = Objects.requireNonNullElse(path, "");
         long earlier = sourcePath == null || sourcePath.equals(listedPath) ? mostFiles(before) : 0;
-        return new Trail(listedPath, Math.max(earlier, dataFiles), mismatched, deletable);
+        return new Trail(listedPath, Math.max(earlier, dataFiles), mismatched, deletable, verifiedAt, differingTable);
     }
 
     /** After a verdict on a shard that was as {@code before}. */
     public Trail decided(Verdict verdict, ShardState before) {
         return switch (verdict) {
-            case VERIFIED -> new Trail(sourcePath, lastCount(before), false, deletable);
-            case MISMATCH -> new Trail(sourcePath, mostFiles, before.release() != null, deletable);
-            default -> new Trail(sourcePath, mostFiles, isMismatchedSinceRelease(before), deletable);
+            case VERIFIED -> new Trail(sourcePath, lastCount(before), false, deletable, verifiedAt, differingTable);
+            case MISMATCH ->
+                new Trail(sourcePath, mostFiles, before.release() != null, deletable, verifiedAt, differingTable);
+            default ->
+                new Trail(
+                        sourcePath, mostFiles, isMismatchedSinceRelease(before), deletable, verifiedAt, differingTable);
         };
     }
 
     public Trail counted(Deletable count) {
-        return new Trail(sourcePath, mostFiles, mismatched, count);
+        return new Trail(sourcePath, mostFiles, mismatched, count, verifiedAt, differingTable);
+    }
+
+    public Trail verified(String listedAt) {
+        return new Trail(sourcePath, mostFiles, mismatched, deletable, listedAt, differingTable);
+    }
+
+    public Trail tableCompared(@Nullable DifferingTable found) {
+        return new Trail(sourcePath, mostFiles, mismatched, deletable, verifiedAt, found);
     }
 
     /** Like {@link #mostFiles()}, also for a state of an earlier format, which has only its last listing. */

@@ -19,6 +19,7 @@ import shardproof.api.ShardStatus;
 import shardproof.cli.client.Connection;
 import shardproof.cli.client.JobSummary;
 import shardproof.cli.output.StatusReport;
+import shardproof.reconcile.Verdict;
 import shardproof.rules.custody.Act;
 
 /** What {@code status} says of acts and audits. */
@@ -162,6 +163,39 @@ class AlarmsTest extends OnErasures {
                 .filteredOn(advice -> advice.level() != Advice.Level.NOTE)
                 .anySatisfy(advice -> assertThat(advice.action()).endsWith("remove nothing from the archive."))
                 .allSatisfy(advice -> assertThat(text()).contains(advice.finding() + ": shard 0. " + advice.action()));
+    }
+
+    @Test
+    void theAlarmOfAnAbsentFolderDoesNotReturnAtALaterVoid() throws Exception {
+        releaseAll();
+        site.move("archive", "unmounted");
+        audit();
+        assertThat(alarms()).hasSize(3);
+        site.move("unmounted", "archive");
+        site.verify();
+        assertThat(alarms()).isEmpty();
+
+        site.write(archive(0), Row.all(0).reversed());
+        site.release(0, null);
+
+        assertThat(site.status().shards().getFirst().verdict()).isEqualTo(Verdict.VOID);
+        assertThat(alarms()).isEmpty();
+        site.move("archive", "unmounted");
+        audit();
+        assertThat(alarms()).hasSize(3);
+    }
+
+    @Test
+    void anAuditOfRetiredShardsIsNoPass() throws Exception {
+        site.verify();
+        site.release(0, null);
+        site.delete("source/shard=0");
+        new Auditor(site).end(Act.Type.RETIRE, 0, "proved");
+
+        assertThat(new Auditor(site).audit(List.of(0)).lastAudit().passed()).isFalse();
+
+        assertThat(site.status().lastAudit()).isNull();
+        assertThat(alarms()).isEmpty();
     }
 
     @Test

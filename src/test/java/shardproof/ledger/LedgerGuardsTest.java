@@ -103,6 +103,7 @@ class LedgerGuardsTest {
                         "CountDeletable[job, counts]",
                         "NoteIntact[job, listings]",
                         "Confirm[job, generations, reader, objection]",
+                        "NoteTable[job, shard, differing]",
                         "Reread[job, shard, rows, borneOut]",
                         "ReadReleases[job, shards]",
                         "Doubt[job, cause]",

@@ -112,6 +112,30 @@ class ChangedTableTest extends OnNotes {
         assertVerdict(Verdict.VERIFIED);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            UPDATE notes SET body = 'x' WHERE id = 302        | UPDATE notes SET body = 'note 302' WHERE id = 302 | database-differs
+            ALTER TABLE notes ADD COLUMN more int DEFAULT 7   | ALTER TABLE notes DROP COLUMN more                | columns-differ
+            """)
+    void aTableThatDiffersFromItsExportHasAnAlarmUntilItPasses(String change, String undo, String code)
+            throws Exception {
+        describeSource("path: 'source/shard=0/'");
+        certify();
+        admin.execute(change);
+        assertThat(refusal()).isEqualTo(code);
+        certify();
+
+        JsonNode shard = run("status", jobFile, "--json").json().at("/shards/0");
+        assertThat(shard.path("verdict").asString()).isEqualTo("VERIFIED");
+        assertThat(shard.at("/alarms/0/code").asString()).isEqualTo(code);
+        assertThat(run("jobs", "--json").out()).contains("\"alarm\":true");
+
+        admin.execute(undo);
+        release(0);
+        assertThat(run("status", jobFile, "--json").json().at("/shards/0").has("alarms"))
+                .isFalse();
+    }
+
     @Test
     void theRestOfAnExportedTableIsExportedAgain() throws Exception {
         describeSource("path: 'source/shard=0/'");

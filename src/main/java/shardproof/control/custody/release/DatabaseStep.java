@@ -8,6 +8,8 @@ import com.google.common.base.Ascii;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +32,11 @@ import shardproof.input.database.ServerPosition;
 import shardproof.input.database.TableContent;
 import shardproof.job.Job;
 import shardproof.job.SourceDatabase;
+import shardproof.ledger.JobState;
+import shardproof.ledger.VerdictCommand;
 import shardproof.reconcile.Digest;
 import shardproof.rules.DatabaseRule;
+import shardproof.rules.Trail;
 import shardproof.task.DatabaseResult;
 import shardproof.task.DatabaseTask;
 import shardproof.task.Result;
@@ -44,6 +49,10 @@ import shardproof.workstore.EvidenceStore;
 final class DatabaseStep {
 
     private static final int MAX_POSITION_CHARACTERS = 2_000;
+
+    /** The refusals which show that a table holds something else than its export. Others show only that it was not compared. */
+    private static final Set<Code> DIFFERENCES =
+            Set.of(Code.DATABASE_DIFFERS, Code.COLUMNS_DIFFER, Code.ROW_COUNT, Code.VALUE_INVALID, Code.NULL_KEY);
 
     private final Candidates candidates;
     private final Session session;
@@ -78,10 +87,37 @@ final class DatabaseStep {
             CompletableFuture<Void> reading = session.offLoop(() -> Licenses.of(candidates.before, shard, evidence))
                     .thenCompose(licensed -> request.certificateOnly()
                             ? survey(shard, database, licensed.ruleFor(certified(shard)))
-                            : compare(shard, database, licensed));
+                            : recorded(shard, compare(shard, database, licensed)));
             reads.put(shard, reading);
             return candidates.objectIfFailed(List.of(shard), reading);
         });
+    }
+
+    /** Raises or ends the alarm of an export's table. A table that is itself the source voids its verdict instead. */
+    private CompletableFuture<Void> recorded(int shard, CompletableFuture<Void> comparison) {
+        return isSource(shard)
+                ? comparison
+                : comparison
+                        .handle((passed, failure) -> Optional.ofNullable(failure).map(TableRead::refusalOf))
+.thenCompose(refusal -> record(shard, refusal.orElse(null)))
+.thenCompose(done -> comparison);
+    }
+
+    private CompletableFuture<Void> record(int shard, @Nullable Refusal refusal) {
+        JobState now = session.state();
+        boolean news = refusal == null
+                ? now.trails().of(shard).differingTable() != null
+                : DIFFERENCES.contains(refusal.code());
+        if (!news) {
+            return Futures.done();
+        }
+        Trail.DifferingTable found = refusal == null
+                ? null
+                : new Trail.DifferingTable(
+                        session.environment.stamp(candidates.caller).at(),
+                        refusal,
+                        now.shard(shard).releases().size());
+        return session.commit(new VerdictCommand.NoteTable(session.job.name(), shard, found));
     }
 
     /** Whether this shard's table could not be read, or has failed. That says nothing of any other shard. */
