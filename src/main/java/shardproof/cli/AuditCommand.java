@@ -125,7 +125,8 @@ final class AuditCommand extends Subcommand {
         AuditRun audit = AuditRun.complete(
                 service, new Request.Audit(file.job(), file.map(), chosen(file), false, Map.of(), first), err());
         JobStatus.Audit ended = audit.ended().status().lastAudit();
-        if (ended != null && ended.shardCount() == 0) {
+        boolean anyRetired = audit.ended().status().shards().stream().anyMatch(shard -> shard.code() == Code.RETIRED);
+        if (ended != null && ended.shardCount() == 0 && !anyRetired) {
             remark("The job " + file.job().name() + " no longer owes any rows, so there was nothing to audit.");
             return OptionalInt.empty();
         }

@@ -125,7 +125,7 @@ public final class ShardViews {
                 report.archivePath(),
                 report.archiveAt(),
                 report.passed(),
-                report.shards().size(),
+                (int) report.shards().stream().filter(each -> !each.isRetired()).count(),
                 failed.size(),
                 failed.stream()
                         .limit(JobStatus.Audit.MAX_FAILURES)

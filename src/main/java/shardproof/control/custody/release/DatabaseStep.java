@@ -98,9 +98,10 @@ final class DatabaseStep {
         return isSource(shard)
                 ? comparison
                 : comparison
-                        .handle((passed, failure) -> Optional.ofNullable(failure).map(TableRead::refusalOf))
-.thenCompose(refusal -> record(shard, refusal.orElse(null)))
-.thenCompose(done -> comparison);
+                        .handle((passed, failure) ->
+                                Optional.ofNullable(failure).map(TableRead::refusalOf))
+                        .thenCompose(refusal -> record(shard, refusal.orElse(null)))
+                        .thenCompose(done -> comparison);
     }
 
     private CompletableFuture<Void> record(int shard, @Nullable Refusal refusal) {
