@@ -6,6 +6,7 @@ import com.google.common.collect.MoreCollectors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,25 @@ class RolledBackStateTest {
         restore("latest.zip");
         site.onJob("audit").expect(0);
         assertThat(auditBundle("latest.zip").err()).doesNotContain(OUTDATED);
+    }
+
+    @Test
+    void aLostReleaseStillCountsOnceItIsRestoredBesideOneOfOtherRows() throws IOException {
+        FileTrees.deleteIfExists(site.state());
+        FileTrees.deleteIfExists(checkpoint().getParent());
+        restore("first.zip");
+        site.onJob("verify").expect(0);
+        site.onJob("withdraw", "--shards", 3, "--reason", "its certificate was not used").expect(0);
+        Site.generateInto(root.resolve("other"), "--damage", "none", "--seed", 99);
+        for (String folder : List.of("source/shard=003", "archive/workspace=3", "archive/workspace=7", "archive/workspace=11")) {
+            Backups.copy(root.resolve("other").resolve(folder), site.data().resolve(folder));
+        }
+        site.onJob("verify", "--shards", "3", "--release").expect(0);
+
+        site.run("restore", "--bundle", root.resolve("latest.zip"), "--passphrase-file", root.resolve("passphrase"))
+                .expect(2);
+
+        site.onJob("audit").expect(1);
     }
 
     @Test
