@@ -171,6 +171,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [A bound on every reply](bounded-replies.md)
 - [A new leader gave up at its first snapshot](first-snapshot-race.md)
 - [A lease against recoveries](epoch-lease.md)
+- [Clients keep checkpoints of the ledger](client-checkpoints.md)
 - [The leads on the service and the replicated log](leads-of-service.md)
 
 ## Scheduling and scale

@@ -84,9 +84,11 @@ class RolledBackStateTest {
         FileTrees.deleteIfExists(checkpoint().getParent());
         restore("first.zip");
         site.onJob("verify").expect(0);
-        site.onJob("withdraw", "--shards", 3, "--reason", "its certificate was not used").expect(0);
+        site.onJob("withdraw", "--shards", 3, "--reason", "its certificate was not used")
+                .expect(0);
         Site.generateInto(root.resolve("other"), "--damage", "none", "--seed", 99);
-        for (String folder : List.of("source/shard=003", "archive/workspace=3", "archive/workspace=7", "archive/workspace=11")) {
+        for (String folder :
+                List.of("source/shard=003", "archive/workspace=3", "archive/workspace=7", "archive/workspace=11")) {
             Backups.copy(root.resolve("other").resolve(folder), site.data().resolve(folder));
         }
         site.onJob("verify", "--shards", "3", "--release").expect(0);
