@@ -15,7 +15,9 @@ Faults were not needed either. What found the reports was a narrower load withou
 | Three tables with twin jobs, a restore every 15 s or so, 150 s | PENDING once, VOID once |
 | Plain, twin and live tables, restores four times as often, 150 s | PENDING once |
 | Twin jobs again, 200 s | None of the three |
-| Twin jobs without restores, 140 s | `unaccounted`, in two audits |
+| Twin jobs without restores, 140 s | `unaccounted`, in four audits |
+
+After the fixes, the second and the fourth load ran once more with the same seeds, for 140 s each, and the checker reported nothing. Such a record is not repeatable, so the deterministic tests are the evidence.
 
 ## PENDING without a note
 
