@@ -533,10 +533,7 @@ public final class Scheduler {
                         new Result.Stalled(refused.refusals().getFirst().reason()));
             case Result.Refused refused
             when task.choice.bar != null && refused.refusals().getFirst().code() == Code.STORE_UNAVAILABLE ->
-                failUnseen(
-                        task,
-                        ". The worker " + worker.poll.name() + " was told: "
-                                + refused.refusals().getFirst().reason());
+                failUnseen(task, toldTo(worker, refused.refusals().getFirst().reason()));
             case Result.Refused _, Result.Lost _ -> fail(task, trouble);
         }
     }
@@ -591,6 +588,10 @@ public final class Scheduler {
         postpone(task, worker, stall);
     }
 
+    private static String toldTo(KnownWorker worker, String cause) {
+        return ". The worker " + worker.poll.name() + " was told: " + cause;
+    }
+
     private void giveUpIfHopeless(String job) {
         stalls.reasonToGiveUp(tasksOf(job).toList(), lastMoveByJob.getOrDefault(job, 0L), ticks)
                 .ifPresent(refusal -> refuse(job, refusal));
@@ -600,8 +601,12 @@ public final class Scheduler {
         String id = worker.poll.worker();
         boolean alone = !hasWorkerBesides(task.job(), Set.of(id));
         stalls.note(task, id, alone, stall, ticks);
-        if (stall.storeDown() && !alone && task.addressee == null) {
+        boolean hasOther = present().anyMatch(other -> !other.equals(worker) && faults.mayRun(other, task));
+        if (stall.storeDown() && hasOther && task.addressee == null) {
             avoid(task, Set.of(id));
+        } else if (stall.storeDown() && task.choice.bar != null && ticks - task.submittedAt > SECOND_WORKER_TICKS) {
+            failUnseen(task, toldTo(worker, stall.cause()));
+            return;
         }
         if (worker.release(task)) {
             task.since = ticks;
