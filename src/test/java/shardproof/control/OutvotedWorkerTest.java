@@ -33,8 +33,10 @@ import shardproof.api.JobStatus;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.job.FileRole;
 import shardproof.reconcile.Side;
+import shardproof.task.Chunk;
 import shardproof.task.CompareTask;
 import shardproof.task.JobContext;
 import shardproof.task.ScanTask;
@@ -85,6 +87,30 @@ class OutvotedWorkerTest extends OnSite {
 
         assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
         assertThat(bad).hasValue("first");
+    }
+
+    @Test
+    void aFindingThatComesAfterAnotherWorkersScanIsSettledInTheSameRun() {
+        var scanned = new AtomicReference<Chunk>();
+        var told = new AtomicInteger();
+        Worker.Runner runner = (assignment, context, beforeFile) -> {
+            if (assignment.task() instanceof ScanTask.Scan scan && isScanOf(FileRole.ARCHIVE, scan)) {
+                scanned.set(scan.chunk());
+            } else if (assignment.task() instanceof CompareTask.Compare && told.getAndIncrement() == 0) {
+                context.tell(
+                        scanned.get(),
+                        Refusal.at(Code.FILE_UNREADABLE, site.path(archive(1)).toString(), "misread"));
+            }
+            return TaskRunner.run(assignment, context, beforeFile);
+        };
+        workers.add(
+                Worker.start("only", api, site.store, site.path("only"), 2, Executors.newCachedThreadPool(), runner));
+
+        JobStatus status = site.verify();
+
+        assertThat(verdicts(status)).containsOnly(VERIFIED);
+        assertThat(status.doubt()).isNull();
+        assertThat(site.takeReads()).filteredOn(archive(1)::equals).hasSize(2);
     }
 
     @RepeatedTest(6)

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +97,12 @@ final class Round {
     @Nullable
     String unreadable() {
         return review.unreadable();
+    }
+
+    /** Whether this round, which has ended, got a sound scan of every archive file. */
+    boolean hasReadArchive() {
+        CompletableFuture<ScanStage.Archive> archive = stage.archiveIfRead();
+        return archive != null && archive.state() == Future.State.SUCCESS;
     }
 
     /** Brings the shards to their verdicts, and then shows the archive to the audits, if there are any. */

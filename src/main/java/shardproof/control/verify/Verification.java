@@ -347,7 +347,7 @@ public final class Verification {
                 .filter(_ -> round.failures.faults.isEmpty())
                 .toList());
         faults = refused ? List.copyOf(round.failures.faults) : List.of();
-        if (open(state).isEmpty() && !hooks.isAuditOpen() && !reviewsOverruledDoubt(state)) {
+        if (open(state).isEmpty() && !hooks.isAuditOpen() && !reviewsOverruledDoubt(round, state)) {
             return Futures.done();
         }
         String map = session.job.mapSha256();
@@ -369,15 +369,11 @@ public final class Verification {
     }
 
     /** Another worker has read the files that one could not, but only a round that begins after a doubt can end it. */
-    private boolean reviewsOverruledDoubt(JobState state) {
+    private boolean reviewsOverruledDoubt(Round round, JobState state) {
         List<Integer> standing = scope().stream()
                 .filter(shard -> state.shard(shard).standing() != null)
                 .toList();
-        if (state.doubt() == null
-                || standing.isEmpty()
-                || doubtRounds >= MAX_DOUBT_ROUNDS
-                || Objects.requireNonNull(lastListing).chunks().get(FileRole.ARCHIVE).stream()
-                        .anyMatch(files -> session.scans.scanned(files.chunk()) == null)) {
+        if (state.doubt() == null || standing.isEmpty() || doubtRounds >= MAX_DOUBT_ROUNDS || !round.hasReadArchive()) {
             return false;
         }
         doubtRounds++;
