@@ -65,3 +65,6 @@ The first three had tests that were expected to fail. No code could pass them wi
 ## Tests
 
 `LineageTest` covers forks, forgeries and revocations, and `RolledBackStateTest` the refusals and the ways out. `RolledBackClusterTest` rolls three nodes back with their work store, and pauses leaders under commands that share one folder of checkpoints.
+With the guard taken out, six of the seven tests that `RolledBackStateTest` then had failed, and the seventh is the sound case.
+
+The lasting refusal stopped two older scenarios, in which one account restores an outdated bundle after it has seen a later release. They now play an account that has seen nothing, and assert what they did.
