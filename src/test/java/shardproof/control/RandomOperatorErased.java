@@ -1,5 +1,8 @@
 package shardproof.control;
 
+import java.util.HashMap;
+import java.util.Map;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -13,7 +16,10 @@ import shardproof.control.RandomOperatorModel.Promise;
 /** The part of the {@link RandomOperatorModel} that knows which rows erasures have given up, and of which promises. */
 final class RandomOperatorErased {
     private final List<Announced> all = new ArrayList<>();
-    private final Predicate<String> isWithdrawn;
+    /** By erasure, how many promises it had reached when it was announced. */
+private final Map<String, Integer> firstReached = new HashMap<>();
+
+private final Predicate<String> isWithdrawn;
     private final Predicate<String> isOpen;
 
     /**
@@ -37,8 +43,12 @@ final class RandomOperatorErased {
     }
 
     void add(Announced erasure) {
-        all.add(erasure);
-    }
+        all.add(erasure); firstReached.putIfAbsent(erasure.id(), erasure.promises().size()); }
+
+/** Whether a shard of its jobs has passed the gate since the erasure was announced. */
+boolean wasFollowedByGate(String id) {
+ return all.stream().anyMatch(each -> each.id().equals(id) && each.promises().size() > firstReached.get(id));
+}
 
     List<Announced> open() {
         return standing().filter(erasure -> isOpen.test(erasure.id())).toList();

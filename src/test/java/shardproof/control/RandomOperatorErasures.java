@@ -86,25 +86,26 @@ record RandomOperatorErasures(
                                     ? like.withText(job.compares("text") ? like.text() : "uncompared")
                                     : data.rowLike(like)));
         }
-        // Once selected rows have gone, no digest says whether those of a whole export are late or released ones.
-        boolean whole = pick / 2 % 3 < 2
-                && RandomOperatorFiles.rowsOf(custody.model().archive(job)).stream()
-                        .filter(row -> job.inRange(row) && job.shardOf(row) == shard)
-                        .allMatch(row -> Content.of(job, row)
-                                .isIn(RandomOperatorFiles.rowsOf(custody.model().source(job, shard))));
+        
         boolean released = operator.flows().letGo(job, shard, Obligation.Kind.RELEASE, 0) != null;
         if (!released) {
             List<ShardStatus> found = operator.verify(List.of(shard));
             require(!sound || passes(found) || misreads != files.misreads(), SOUND, "%s", found);
             return "no top-up";
         }
-        if (pick / 6 % 3 > 0 && withdraw(act.id())) {
-            putBack(backup);
+        if (pick / 6 % 3 > 0 && custody.service().isOpenErasure(act.id())) {
+ boolean withdrawn = withdraw(act.id());
+ require(withdrawn || !sound || pick / 2 % 3 < 2 || !custody.model().erased.open().stream().allMatch(each -> each.id().equals(act.id())), SOUND, "no row of %s had gone", act);
+ putBack(backup);
+ if (!withdrawn) {
+  custody.service().call(new Request.Retire(null, List.of(), List.of(act.id()), "a mistake", false));
+  gone(job, null, List.of(shard), row -> job.shardOf(row) == shard);
+ }
             if (pick / 18 % 2 == 0 && job.job().archiveSettings().skip().isEmpty()) {
                 data.compact(job, (int) like.workspace());
             }
             List<ShardStatus> audited = operator.audit(job);
-            require(!sound || whole || passes(audited) || misreads != files.misreads(), SOUND, "%s", audited);
+            require(!sound || passes(audited) || misreads != files.misreads(), SOUND, "%s", audited);
         }
         return "topped up while erasing";
     }
@@ -250,11 +251,11 @@ record RandomOperatorErasures(
                 && passes(operator.audit(job));
     }
 
-    /** Returns whether the erasure was still open. */
+    /** Returns whether the erasure could still be withdrawn. */
     private boolean withdraw(String id) {
         Reply.Acted acted =
                 custody.service().call(new Request.Withdraw(null, List.of(), List.of(id), "a mistake", false));
-        require(acted.refusal() == null || !custody.service().isOpenErasure(id), SOUND, "%s", acted.refusal());
+        require(acted.refusal() == null || !custody.service().isOpenErasure(id) || (acted.code() == Code.OBLIGATION_RELEASED && custody.model().erased.wasFollowedByGate(id)), SOUND, "%s", acted.refusal());
         custody.note().accept("withdraw of an erasure", Objects.requireNonNullElse(acted.refusal(), id));
         custody.model().ended(acted.refusal() == null ? List.of(id) : List.of(), false);
         return acted.refusal() == null;
@@ -301,8 +302,10 @@ record RandomOperatorErasures(
                     .collect(Collectors.toCollection(HashSet::new));
             boolean redacts =
                     request.selection() != null && !request.selection().set().isEmpty();
-            custody.model().erased.add(new Announced(acted.act().id(), job, selects, redacts, request.gone(), reached));
-            custody.model().erasing(selects);
+            List<Row> read = RandomOperatorFiles.rowsOf(files.below(job.archiveTop()));
+Predicate<Row> listed = request.gone() ? selects : selects.and(row -> read.stream().filter(selects).anyMatch(row::sameKey));
+custody.model().erased.add(new Announced(acted.act().id(), job, listed, redacts, request.gone(), reached));
+            custody.model().erasing(listed);
         }
         return acted;
     }
