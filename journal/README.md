@@ -15,7 +15,8 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [What a lost manifest does not show](what-a-loss-does-not-show.md)
 - [How long owed rows are kept](owed-lifetimes.md)
 - [Proving obligations](proving-obligations.md)
-- [Erasures](erasures.md)
+- [An erasure is a list of rows](erased-lists.md)
+- [Erasures](erasures.md) is **replaced in part** by [erased-lists.md](erased-lists.md).
 - [What `erase --gone` may give up](accepting-losses.md)
 - [Counts license no DELETE](counts-license-no-delete.md)
 - [A released source that changes](released-shards.md) is **replaced in part** by [proving-obligations.md](proving-obligations.md).

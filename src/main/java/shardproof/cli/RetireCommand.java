@@ -10,7 +10,8 @@ import shardproof.api.Request;
 @Command(
         description = {
             "Declare that rows need no longer survive, though their source may be gone.",
-            "It ends any obligation for good. No audit looks for its rows again."
+            "It ends any obligation for good. No audit looks for its rows again.",
+            "Given the id of an erasure, it closes that erasure and gives up its list of rows."
         })
 final class RetireCommand extends EndingCommand {
     @Option(

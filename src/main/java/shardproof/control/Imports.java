@@ -151,7 +151,7 @@ record Imports(Intake intake) {
         if (!forked.isEmpty()) {
             throw new BadInputException("the job is restored, but the bundle and this ledger each have an erasure or a"
                     + " withdrawal that the other lacks, so the shards " + ShardSet.format(forked)
-                    + " have no digest of what both leave. Run each open erasure again, or withdraw it. If an audit still fails, carry out every erasure that should stand, see with"
+                    + " have no digest of what both leave. Audit the job, or withdraw its open erasures. If an audit still fails, carry out every erasure that should stand, see with"
                     + " `audit --bundle` that no other tenant differs, and then run `" + ActAdvice.accept(forked)
                     + "`");
         }

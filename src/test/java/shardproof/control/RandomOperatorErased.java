@@ -1,11 +1,10 @@
 package shardproof.control;
 
-import java.util.HashMap;
-import java.util.Map;
-
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -17,9 +16,9 @@ import shardproof.control.RandomOperatorModel.Promise;
 final class RandomOperatorErased {
     private final List<Announced> all = new ArrayList<>();
     /** By erasure, how many promises it had reached when it was announced. */
-private final Map<String, Integer> firstReached = new HashMap<>();
+    private final Map<String, Integer> firstReached = new HashMap<>();
 
-private final Predicate<String> isWithdrawn;
+    private final Predicate<String> isWithdrawn;
     private final Predicate<String> isOpen;
 
     /**
@@ -43,12 +42,15 @@ private final Predicate<String> isWithdrawn;
     }
 
     void add(Announced erasure) {
-        all.add(erasure); firstReached.putIfAbsent(erasure.id(), erasure.promises().size()); }
+        all.add(erasure);
+        firstReached.putIfAbsent(erasure.id(), erasure.promises().size());
+    }
 
-/** Whether a shard of its jobs has passed the gate since the erasure was announced. */
-boolean wasFollowedByGate(String id) {
- return all.stream().anyMatch(each -> each.id().equals(id) && each.promises().size() > firstReached.get(id));
-}
+    /** Whether a shard of its jobs has passed the gate since the erasure was announced. */
+    boolean wasFollowedByGate(String id) {
+        return all.stream()
+                .anyMatch(each -> each.id().equals(id) && each.promises().size() > firstReached.get(id));
+    }
 
     List<Announced> open() {
         return standing().filter(erasure -> isOpen.test(erasure.id())).toList();

@@ -86,7 +86,7 @@ record RandomOperatorErasures(
                                     ? like.withText(job.compares("text") ? like.text() : "uncompared")
                                     : data.rowLike(like)));
         }
-        
+
         boolean released = operator.flows().letGo(job, shard, Obligation.Kind.RELEASE, 0) != null;
         if (!released) {
             List<ShardStatus> found = operator.verify(List.of(shard));
@@ -94,13 +94,21 @@ record RandomOperatorErasures(
             return "no top-up";
         }
         if (pick / 6 % 3 > 0 && custody.service().isOpenErasure(act.id())) {
- boolean withdrawn = withdraw(act.id());
- require(withdrawn || !sound || pick / 2 % 3 < 2 || !custody.model().erased.open().stream().allMatch(each -> each.id().equals(act.id())), SOUND, "no row of %s had gone", act);
- putBack(backup);
- if (!withdrawn) {
-  custody.service().call(new Request.Retire(null, List.of(), List.of(act.id()), "a mistake", false));
-  gone(job, null, List.of(shard), row -> job.shardOf(row) == shard);
- }
+            boolean withdrawn = withdraw(act.id());
+            require(
+                    withdrawn
+                            || !sound
+                            || pick / 2 % 3 < 2
+                            || !custody.model().erased.open().stream()
+                                    .allMatch(each -> each.id().equals(act.id())),
+                    SOUND,
+                    "no row of %s had gone",
+                    act);
+            putBack(backup);
+            if (!withdrawn) {
+                custody.service().call(new Request.Retire(null, List.of(), List.of(act.id()), "a mistake", false));
+                gone(job, null, List.of(shard), row -> job.shardOf(row) == shard);
+            }
             if (pick / 18 % 2 == 0 && job.job().archiveSettings().skip().isEmpty()) {
                 data.compact(job, (int) like.workspace());
             }
@@ -255,7 +263,14 @@ record RandomOperatorErasures(
     private boolean withdraw(String id) {
         Reply.Acted acted =
                 custody.service().call(new Request.Withdraw(null, List.of(), List.of(id), "a mistake", false));
-        require(acted.refusal() == null || !custody.service().isOpenErasure(id) || (acted.code() == Code.OBLIGATION_RELEASED && custody.model().erased.wasFollowedByGate(id)), SOUND, "%s", acted.refusal());
+        require(
+                acted.refusal() == null
+                        || !custody.service().isOpenErasure(id)
+                        || (acted.code() == Code.OBLIGATION_RELEASED
+                                && custody.model().erased.wasFollowedByGate(id)),
+                SOUND,
+                "%s",
+                acted.refusal());
         custody.note().accept("withdraw of an erasure", Objects.requireNonNullElse(acted.refusal(), id));
         custody.model().ended(acted.refusal() == null ? List.of(id) : List.of(), false);
         return acted.refusal() == null;
@@ -303,8 +318,10 @@ record RandomOperatorErasures(
             boolean redacts =
                     request.selection() != null && !request.selection().set().isEmpty();
             List<Row> read = RandomOperatorFiles.rowsOf(files.below(job.archiveTop()));
-Predicate<Row> listed = request.gone() ? selects : selects.and(row -> read.stream().filter(selects).anyMatch(row::sameKey));
-custody.model().erased.add(new Announced(acted.act().id(), job, listed, redacts, request.gone(), reached));
+            Predicate<Row> listed = request.gone()
+                    ? selects
+                    : selects.and(row -> read.stream().filter(selects).anyMatch(row::sameKey));
+            custody.model().erased.add(new Announced(acted.act().id(), job, listed, redacts, request.gone(), reached));
             custody.model().erasing(listed);
         }
         return acted;

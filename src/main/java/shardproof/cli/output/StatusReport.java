@@ -282,7 +282,7 @@ public record StatusReport(Job job, JobStatus status) {
         }
         return erasure.id()
                 + (erasure.rowsLeft() == null
-                        ? ": its selector is not in this work store, so finish it, or run the same erase again"
+                        ? ": its list is not in this work store, so restore a bundle, or finish it and retire it"
                         : ": rows left to erase: " + Text.count(erasure.rowsLeft())
                                 + (erasure.rowsLeft() == 0
                                         ? "; it closes once each of its jobs passes an audit with none left"

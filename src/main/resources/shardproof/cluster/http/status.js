@@ -166,7 +166,7 @@ function auditNote({ passed, at, by, archivePath, shardCount, failureCount, fail
 
 function erasureNote({ id, reason, rowsLeft, auditedAt }) {
   const left = !auditedAt ? "An audit counts the rows left to erase."
-    : rowsLeft === undefined ? "Its selector is not in this work store, so finish it, or run the same erase again."
+    : rowsLeft === undefined ? "Its list is not in this work store, so restore a bundle, or finish it and retire it."
     : `Rows left to erase at ${time(auditedAt)}: ${count(rowsLeft)}.`;
   return warning("The erasure ", code(id), reason && ` (${reason})`, " is open. ", left);
 }

@@ -86,9 +86,10 @@ class ChangedTableTest extends OnNotes {
     void aLateRowHidesNoErasedRowThatIsBack() throws Exception {
         play("release erase late bringBack");
 
-assertThat(run("verify", jobFile, "--json").json().at("/shards/0/code").asString()).isEqualTo("released-rows-differ");
-run("certificate", jobFile, "--shards=0", "--out", script.getParent()).expect(1);
-assertThat(refusal("--sql=delete")).isEqualTo("certificate-void");
+        assertThat(run("verify", jobFile, "--json").json().at("/shards/0/code").asString())
+                .isEqualTo("released-rows-differ");
+        run("certificate", jobFile, "--shards=0", "--out", script.getParent()).expect(1);
+        assertThat(refusal("--sql=delete")).isEqualTo("certificate-void");
         assertThat(run("audit", jobFile, "--json")
                         .expect(1)
                         .json()
