@@ -28,4 +28,5 @@ So the evidence must lie outside what goes back. In the same trial, `check` refu
 | A marker in the archive or the source | shardproof only reads them, and the marker would be lost with the rows. |
 | A log position in each reply | The rolled-back log reaches every position again. |
 
-**Test.** The story `rollback_with_witness_forgets_release` in `tools/known_bugs`, which is expected to fail.
+**Test.** The story `rollback_with_witness_forgets_release` in `tools/known_bugs` was expected to fail. Since no code could pass it, the case is now a limit in the manual, and the story went with its tool.
+[Checkpoints](../client-checkpoints.md) cover a client whose files outlive the rollback.
