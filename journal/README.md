@@ -10,6 +10,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [One record of what an archive owes](obligations.md)
 - [The gate](the-gate.md) is **replaced in part** by [no-guess-at-the-gate.md](no-guess-at-the-gate.md).
 - [Top-ups, and picking rows by their keys](top-ups.md)
+- [A report claims only what it compared](reports-claim-what-they-compared.md)
 - [Advice for an archive that may be a copy](advice-in-copies.md)
 - [How far an act or a cover reaches](reach-of-acts.md)
 - [What a lost manifest does not show](what-a-loss-does-not-show.md)

@@ -88,7 +88,11 @@ class StoredClusterTest {
             assertThat(ask(nodes, new Request.Status(JOB, null, null, true)))
                     .usingRecursiveComparison()
                     .ignoringFields(
-                            "shards.releases", "shards.releasedFilesLeft", "shards.sourceFiles", "shards.obligations", "advice")
+                            "shards.releases",
+                            "shards.releasedFilesLeft",
+                            "shards.sourceFiles",
+                            "shards.obligations",
+                            "advice")
                     .isEqualTo(Json.parse(Files.readAllBytes(KEPT.resolve("status.json")), JobStatus.class));
             assertThat(ask(nodes, new Request.Documents(JOB, 1)).certificate())
                     .isEqualTo(Files.readString(KEPT.resolve("certificate.json")));
