@@ -33,14 +33,22 @@ The hard part is to know the keys, since no listing has them.
 | Option | Requests for 22 million files | Verdict |
 |---|---|---|
 | A HEAD for each file | 22 million, or 67 minutes at 5,500 a second | Exact. Every store but Amazon's already gets these for expiry, so there the keys come free. |
-| Record each file's key in the manifest | One for each key | Not built. It needs a new page format and a way through all three read paths, and earlier manifests lack it. `UpdateObjectEncryption` also changes a key without changing the version, so a record can be out of date. |
-| **A sample, and every file if it shows two keys** | About 1,200 if one task has them all, and one more for each hour of writing | Chosen on Amazon |
+| A sample, and every file if it shows two keys | About 1,200 if one task has them all, and one more for each hour of writing | Built first, and removed. It missed a key that only a few files had, if they were written in the same hours as the others. |
+| One witness for each key in a scan's result, merged by the leader | One for each key | Not built. A key for each tenant would pass through the leader, a witness can be deleted from an inherited scan or a live archive, and it need not hold the asked shard's rows. |
+| **Each file's key in its line of the manifest** | Two for each key of a page, so about 22,000 with 2,000 files a page | Chosen |
 
-Each task asks its first 128 files, then 64 for each doubling, and one file of every hour in which any was written. A key comes from a writer's settings or a bucket's
-default, so a repair by another hand or a changed default gets an hour of its own. Two keys suggest one for each tenant, and then every file is asked.
+Every read already gets the key in a header, so the scan sends no further request. The line goes wherever the file's checksum goes: into an inherited scan, a live archive's
+pages, the proof of another job's home, and under the certificate's signature. The gate's workers read those pages anyway, and nothing passes through the leader.
+In the tests, a gate sends under 10 HEADs for 400 files, and finds the one file in the middle that has another key.
 
-**The sample is not exact.** It misses a key that only a few files have, if they were written in the same hours as the others. `verify` has read those files, so the key must also have
-been disabled since. An audit reads every file, and finds it. Recording the keys would close most of this gap, and the known issues name it.
+- **A record can be out of date,** since `UpdateObjectEncryption` keeps the ETag and the time. So the gate sends a HEAD for the first and the last file of each key on a page,
+  and tries the key that it names now. If either differs from the record, it asks about all those files. That catches a batch job, but not single files between two
+  unchanged ones. Only a request for each file could, which an audit makes. The manual has this among its limits.
+- **A page without the field is not believed,** and each of its files gets a HEAD. That is why a file without a key says `no-key`. So the verdicts of earlier releases are tested exactly, but slowly.
+  Other stores get that HEAD anyway, and their unencrypted archives keep the pages that they had.
+- **The key is no part of the content.** Two pages that differ in it compare as equal, so new encryption voids nothing. But a manifest that is lost cannot be made again after it.
+- The field was added to page format 2. A format 3 would have been cleaner, but the manual's script for auditors tells pages by `[12]`, and would silently have left out their files.
+- A table's metadata and delete files are in no page, and each gets a HEAD.
 
 An object in an archive tier gives no byte, and refusing it would refuse sound archives. So a warm object of the same key is preferred, and otherwise a HEAD asks for
 the checksum, for which Amazon documents that it needs `kms:Decrypt`. A cold object without a checksum proves nothing. Neither does a read that S3 serves from a cached Bucket Key.

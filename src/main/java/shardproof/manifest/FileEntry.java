@@ -12,8 +12,16 @@ import shardproof.store.StoredFile;
  * @param rows its compared rows
  * @param shard the one shard to which the file's rows belong, or {@link #ANY_SHARD}
  * @param outside its rows outside the job's range; a page with such rows has format 2, whose lines have a seventh field
+ * @param encryptionKey what the store named when an archive's file was read, which is an eighth field of format 2. It can
+ *     change under the same version, so it is no part of the file's content.
  */
-public record FileEntry(StoredFile file, @Nullable String sha256, long rows, int shard, long outside) {
+public record FileEntry(
+        StoredFile file,
+        @Nullable String sha256,
+        long rows,
+        int shard,
+        long outside,
+        @Nullable String encryptionKey) {
     public static final int ANY_SHARD = -1;
 
     static final String FORMAT = "shardproof-manifest-page 1";
@@ -24,6 +32,10 @@ public record FileEntry(StoredFile file, @Nullable String sha256, long rows, int
 
     public FileEntry(StoredFile file, @Nullable String sha256, long rows, int shard) {
         this(file, sha256, rows, shard, 0);
+    }
+
+    public FileEntry(StoredFile file, @Nullable String sha256, long rows, int shard, long outside) {
+        this(file, sha256, rows, shard, outside, null);
     }
 
     public static FileEntry unread(StoredFile file) {
@@ -40,8 +52,8 @@ public record FileEntry(StoredFile file, @Nullable String sha256, long rows, int
     }
 
     public static byte[] page(List<FileEntry> entries) {
-        boolean anyOutside = entries.stream().anyMatch(entry -> entry.outside > 0);
-        Lines lines = new Lines(anyOutside ? FORMAT_WITH_RANGE : FORMAT);
+        boolean extended = entries.stream().anyMatch(entry -> entry.outside > 0 || entry.encryptionKey != null);
+        Lines lines = new Lines(extended ? FORMAT_WITH_RANGE : FORMAT);
         for (FileEntry entry : entries) {
             String[] fields = {
                 entry.sha256 == null ? PASSED_OVER : entry.sha256,
@@ -50,9 +62,10 @@ public record FileEntry(StoredFile file, @Nullable String sha256, long rows, int
                 entry.shard == ANY_SHARD ? ANY : Integer.toString(entry.shard),
                 entry.file.version(),
                 entry.file.path(),
-                Long.toString(entry.outside)
+                Long.toString(entry.outside),
+                String.valueOf(entry.encryptionKey)
             };
-            lines.add(anyOutside ? fields : Arrays.copyOf(fields, fields.length - 1));
+            lines.add(entry.encryptionKey != null ? fields : Arrays.copyOf(fields, extended ? 7 : 6));
         }
         return lines.bytes();
     }
@@ -69,6 +82,7 @@ public record FileEntry(StoredFile file, @Nullable String sha256, long rows, int
                 fields[0].equals(PASSED_OVER) ? null : fields[0],
                 Long.parseLong(fields[2]),
                 fields[3].equals(ANY) ? ANY_SHARD : Integer.parseInt(fields[3]),
-                fields.length > 6 ? Long.parseLong(fields[6]) : 0);
+                fields.length > 6 ? Long.parseLong(fields[6]) : 0,
+                fields.length > 7 ? fields[7].intern() : null);
     }
 }

@@ -12,7 +12,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /** Sends each path to its back end: the local disk, or S3 through the profile that the path's folder has. */
@@ -177,12 +176,13 @@ final class Router implements Store {
     }
 
     @Override
-    public Optional<Checked> readChecked(StoredFile file, MemorySegment into, LongConsumer fetched) throws IOException {
+    public Optional<Checked> readChecked(StoredFile file, MemorySegment into, ReadListener listener)
+            throws IOException {
         if (into.byteSize() != file.size()) {
             throw new IllegalArgumentException(
                     file.path() + ": " + file.size() + " bytes cannot fill " + into.byteSize());
         }
-        return storeOf(file.path()).readChecked(file, into, fetched);
+        return storeOf(file.path()).readChecked(file, into, listener);
     }
 
     @Override

@@ -6,7 +6,6 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.LongConsumer;
 import shardproof.common.Code;
 
 /**
@@ -114,15 +113,20 @@ public interface Store extends AutoCloseable {
      */
     record Checked(Optional<String> sha256) {}
 
-    /**
-     * The same as {@link #read(StoredFile, MemorySegment)}. The result is empty if the store keeps no checksum.
-     *
-     * @param fetched hears, on any thread, of all bytes that arrive, also of those that have to be fetched again
-     */
-    default Optional<Checked> readChecked(StoredFile file, MemorySegment into, LongConsumer fetched)
+    /** Hears what a read shows besides the file's bytes. */
+    interface ReadListener {
+        /** Hears, on any thread, of all bytes that arrive, also of those that have to be fetched again. */
+        void fetched(long bytes);
+
+        /** Hears the name by which a {@link Keyring} knows the file's key, if the store tells it. */
+        default void encryptedWith(String key) {}
+    }
+
+    /** The same as {@link #read(StoredFile, MemorySegment)}. The result is empty if the store keeps no checksum. */
+    default Optional<Checked> readChecked(StoredFile file, MemorySegment into, ReadListener listener)
             throws IOException {
         read(file, into);
-        fetched.accept(file.size());
+        listener.fetched(file.size());
         return Optional.empty();
     }
 
@@ -152,6 +156,9 @@ public interface Store extends AutoCloseable {
 
         /** Some of its bytes, valid until the next call. */
         MemorySegment slice(long offset, long length);
+
+        /** See {@link ReadListener#encryptedWith}. */
+        default void encryptedWith(String key) {}
     }
 
     /** The same for a copy, which is filled again if it fails the store's checksum. */

@@ -10,11 +10,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,9 +19,6 @@ import shardproof.api.Request;
 import shardproof.common.Code;
 import shardproof.control.WatchedStore.Moment;
 import shardproof.store.FileChangedException;
-import shardproof.store.Keyring;
-import shardproof.store.StoredFile;
-import shardproof.store.UndecryptableException;
 import shardproof.store.UnknownExpiryException;
 
 /** The store is given a lifecycle rule after the release. */
@@ -157,51 +149,6 @@ class ExpiringArchiveTest extends OnSite {
         assertThat(auditor().findings()).containsExactly("2 archive-expires");
         site.write(archive(2), Row.all(2));
         assertThat(auditor().findings()).containsExactly("2 archive-expires");
-    }
-
-    @Test
-    void everyFileIsAskedForItsKeyOnlyIfASampleShowsSeveral() throws Exception {
-        int files = 400;
-        site.write(Site.source(2), Row.range(2, 1, files));
-        site.delete(archive(2));
-        for (int id = 1; id <= files; id++) {
-            site.write(archive(2) + id, Row.range(2, id, id));
-        }
-        site.verify();
-        Set<String> asked = ConcurrentHashMap.newKeySet();
-
-        site.store.keyrings = () -> Optional.of(new FakeKeyring(asked, _ -> "common"));
-        assertThat(site.check(2, null).code()).isNull();
-        assertThat(asked).hasSizeBetween(128, files * 3 / 4);
-
-        String skipped = IntStream.rangeClosed(1, files)
-                .mapToObj(id -> site.path(archive(2) + id).toString())
-                .filter(path -> !asked.contains(path))
-                .findFirst()
-                .orElseThrow();
-        site.store.keyrings = () -> Optional.of(
-                new FakeKeyring(ConcurrentHashMap.newKeySet(), path -> path.equals(skipped) ? "disabled" : path));
-        assertThat(site.check(2, null).code()).isEqualTo(Code.FILE_UNREADABLE);
-    }
-
-    /** That of a store which, like Amazon's, tells a file's key only when it is asked for it. */
-    private record FakeKeyring(Set<String> asked, UnaryOperator<String> keyOf) implements Keyring {
-        @Override
-        public void learn(StoredFile file) {
-            asked.add(file.path());
-        }
-
-        @Override
-        public List<String> keys() {
-            return asked.stream().map(keyOf).distinct().toList();
-        }
-
-        @Override
-        public void requireUsable(String key) throws IOException {
-            if (key.equals("disabled")) {
-                throw new UndecryptableException(key, new IOException());
-            }
-        }
     }
 
     private void releaseWith(String setting) throws IOException {

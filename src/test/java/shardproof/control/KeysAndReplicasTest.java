@@ -1,10 +1,14 @@
 package shardproof.control;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.LongStream;
 import javax.net.ServerSocketFactory;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -22,7 +27,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.JobStatus;
 import shardproof.api.Request;
+import shardproof.cli.client.AuditRun;
+import shardproof.cli.client.Connection;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.format.TestColumn;
@@ -30,6 +38,7 @@ import shardproof.format.TestFile;
 import shardproof.job.Job;
 import shardproof.job.JobFile;
 import shardproof.store.Stores;
+import shardproof.store.s3.AsAmazon;
 import shardproof.store.server.Bucket;
 import shardproof.store.server.LoopbackS3;
 import shardproof.store.server.LoopbackS3.Answer;
@@ -38,6 +47,7 @@ import shardproof.store.server.ServedObject;
 /** What can take an archive away although every listing stays the same: its encryption key, and replication from its source. */
 class KeysAndReplicasTest {
     private static final String KEY = "x-amz-server-side-encryption-aws-kms-key-id";
+    private static final int RARE = 1301;
     private static final String MARKERS = "<DeleteMarkerReplication><Status>%s</Status></DeleteMarkerReplication>";
     private static final Answer NO_RULES = Answer.error(404, "ReplicationConfigurationNotFoundError");
 
@@ -56,6 +66,12 @@ class KeysAndReplicasTest {
     void start() throws IOException {
         server = new LoopbackS3(ServerSocketFactory.getDefault(), 1, this::answer);
         service = LocalService.open(folder.resolve("state"), Stores.open(server.environment("http://127.0.0.1")), 2);
+    }
+
+    /** Only there does the gate not ask about each file. */
+    private void onAmazon() throws IOException {
+        service.close();
+        service = LocalService.open(folder.resolve("amazon"), AsAmazon.open(server.environment("http://127.0.0.1")), 2);
     }
 
     @AfterEach
@@ -85,6 +101,97 @@ class KeysAndReplicasTest {
                 .filteredOn(request ->
                         request.method().equals("GET") && request.key().startsWith("rows/"))
                 .hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void onAmazonTheScanHasRecordedEvenARareKey(boolean live, boolean inherited) throws IOException {
+        onAmazon();
+        putMany("arc/rows/", "common");
+        Job job = verify("notes", "src/export/", "arc/rows/", ", live: " + live);
+        if (inherited) {
+            bucket("arc").objects().remove("rows/1007.parquet");
+            put("arc/rows/1007-again", row(1007).withHeader(KEY, "common"));
+            requests.clear();
+            verify("notes", "src/export/", "arc/rows/", ", live: " + live);
+            assertThat(requestsFor("GET", "rows/" + RARE)).isEmpty();
+        }
+
+        requests.clear();
+        assertThat(check(job)).isNull();
+        assertThat(requestsFor("HEAD", "rows/")).hasSizeLessThan(10);
+        assertStoppedBy(job, "rare");
+    }
+
+    /** The second archive is not kept for good, so the first must still hold its rows: in the same files, or in new ones. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theKeysOfAnotherJobsHomeAreTriedToo(boolean rewritten) throws IOException {
+        onAmazon();
+        putMany("arc/rows/", "common");
+        assertThat(check(verify("owing", "src/export/", "arc/rows/"))).isNull();
+        if (rewritten) {
+            bucket("arc").objects().clear();
+            putMany("arc/rows/new-", "common");
+        }
+        put("other/dump/1", row(1));
+        put("lake/copy/1", row(1));
+        Job job = verify("notes", "other/dump/", "lake/copy/", ", keptUntil: 2999-01-01");
+
+        requests.clear();
+        assertThat(check(job)).isNull();
+        assertThat(requestsFor("HEAD", "rows/")).hasSizeBetween(1, 9);
+        disabledKeys.add("rare");
+        assertThat(requireNonNull(check(job)).reason()).contains(rewritten ? "owing" : "the key rare");
+    }
+
+    /** UpdateObjectEncryption leaves the ETag and the time as they were. */
+    @Test
+    void filesThatAreEncryptedAnewAreAllAskedAndNothingIsVoided() throws Exception {
+        onAmazon();
+        putMany("arc/rows/", "common");
+        Job job = verify("notes", "src/export/", "arc/rows/");
+        putMany("arc/rows/", "new");
+        put("arc/rows/1200", row(1200).withHeader(KEY, "stray"));
+
+        disabledKeys.add("common");
+        assertThat(check(job)).isNull();
+        assertStoppedBy(job, "stray");
+        assertThat(Auditor.findings(audit("notes"))).containsExactly("0 VERIFIED");
+        assertThat(check(job)).isNull();
+    }
+
+    @Test
+    void aTablesLogHasAKeyOfItsOwn() throws IOException {
+        onAmazon();
+        put("src/export/1", row(1));
+        put("arc/rows/1", row(1).withHeader(KEY, "common"));
+        String log = """
+                {"protocol":{"minReaderVersion":1,"minWriterVersion":2}}
+                {"metaData":{"id":"a","format":{"provider":"parquet","options":{}},"partitionColumns":[],"configuration":{},\
+                "schemaString":"{\\"type\\":\\"struct\\",\\"fields\\":[{\\"name\\":\\"id\\",\\"type\\":\\"long\\",\\"nullable\\":true,\\"metadata\\":{}}]}"}}
+                {"add":{"path":"1.parquet","partitionValues":{},"size":%d,"modificationTime":1,"dataChange":true}}
+                """.formatted(row(1).size());
+        bucket("arc")
+                .objects()
+                .put(
+                        "rows/_delta_log/00000000000000000000.json",
+                        ServedObject.of(log.getBytes(UTF_8)).withHeader(KEY, "log"));
+        Job job = verify("notes", "src/export/", "arc/rows/", ", format: delta");
+        assertThat(check(job)).isNull();
+
+        disabledKeys.add("log");
+        assertThatThrownBy(() -> check(job)).hasMessageContaining("KMS.DisabledException");
+    }
+
+    @Test
+    void anAuditWarnsOfReplicatedDeletions() throws Exception {
+        put("src/export/1", row(1));
+        put("arc/export/1", replica(1));
+        assertRefused(verify("notes", "src/export/", "arc/export/"), null);
+        rulesOfSource = rule("Enabled", "<Filter/>" + MARKERS.formatted("Enabled"), "arc");
+
+        assertThat(audit("notes").warnings()).singleElement().asString().contains("replicates deletions");
     }
 
     @Test
@@ -211,18 +318,56 @@ class KeysAndReplicasTest {
         return buckets.computeIfAbsent(name, _ -> new Bucket());
     }
 
+    /** A source, and an archive in which one file in the middle has the key {@code rare}. */
+    private void putMany(String archive, String key) throws IOException {
+        for (int id = 1000; id < 1400; id++) {
+            put(archive + id, row(id).withHeader(KEY, id == RARE ? "rare" : key));
+        }
+        put(
+                "src/export/all",
+                ServedObject.of(new TestFile(TestColumn.longs(
+                                "id", LongStream.range(1000, 1400).boxed().toArray()))
+                        .bytes()));
+    }
+
+    private List<LoopbackS3.Request> requestsFor(String method, String prefix) {
+        return requests.stream()
+                .filter(request ->
+                        request.method().equals(method) && request.key().startsWith(prefix))
+                .toList();
+    }
+
+    private void assertStoppedBy(Job job, String key) {
+        disabledKeys.add(key);
+        assertThat(requireNonNull(check(job), "the gate has passed").reason()).contains("the key " + key);
+        disabledKeys.remove(key);
+    }
+
+    private JobStatus audit(String name) throws IOException, InterruptedException {
+        JobFile file = JobFile.load(folder.resolve(name + ".yaml"));
+        return AuditRun.complete(
+                        new Connection(service, () -> {}), file, null, false, new PrintWriter(Writer.nullWriter()))
+                .ended()
+                .status();
+    }
+
     private Job verify(String name, String source, String archive) throws IOException {
-        JobFile file =
-                JobFile.load(Files.writeString(folder.resolve(name + ".yaml"), """
+        return verify(name, source, archive, "");
+    }
+
+    private Job verify(String name, String source, String archive, String settings) throws IOException {
+        JobFile file = JobFile.load(
+                Files.writeString(folder.resolve(name + ".yaml"), """
                 name: %s
                 columns: {id: int}
                 key: id
                 shards: {count: 1, column: id, rule: modulo}
                 source: {path: 's3://%s', assume: [complete-listing]}
-                archive: {path: 's3://%s', assume: [visible-expiry, separate-copy]}
-                """.formatted(name, source, archive)));
-        service.call(new Request.Verify(file.job(), file.map(), List.of(0), false, false));
-        while (service.call(new Request.Status(name, null, null, true)).finishedRun() == 0) {
+                archive: {path: 's3://%s', assume: [visible-expiry, separate-copy]%s}
+                """.formatted(name, source, archive, settings)));
+        long run = service.call(new Request.Verify(file.job(), file.map(), List.of(0), false, false))
+                .run();
+        while (service.call(new Request.Status(name, null, null, true)).finishedRun() < run) {
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
         }
         return file.job();

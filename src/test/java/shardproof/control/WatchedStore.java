@@ -12,13 +12,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.store.FileChangedException;
 import shardproof.store.FolderIdentity;
-import shardproof.store.Keyring;
 import shardproof.store.Listing;
 import shardproof.store.Place;
 import shardproof.store.Retention;
@@ -45,7 +42,6 @@ final class WatchedStore implements Store {
     volatile Predicate<String> hides = _ -> false;
 
     final Map<String, Instant> expiries = new ConcurrentHashMap<>();
-    volatile Supplier<Optional<Keyring>> keyrings = Optional::empty;
     final Set<String> synced = ConcurrentHashMap.newKeySet();
     volatile @Nullable String fuseMount;
 
@@ -176,18 +172,9 @@ final class WatchedStore implements Store {
 
     @Override
     public Retention retention(String folder) {
-        Optional<Keyring> keys = keyrings.get();
-        return new Retention() {
-            @Override
-            public @Nullable Instant expires(StoredFile file) throws IOException {
-                reach(Moment.BEFORE_STATUS, file.path());
-                return expiries.get(file.path());
-            }
-
-            @Override
-            public Optional<Keyring> keyring() {
-                return keys;
-            }
+        return file -> {
+            reach(Moment.BEFORE_STATUS, file.path());
+            return expiries.get(file.path());
         };
     }
 
@@ -208,9 +195,10 @@ final class WatchedStore implements Store {
     }
 
     @Override
-    public Optional<Checked> readChecked(StoredFile file, MemorySegment into, LongConsumer fetched) throws IOException {
+    public Optional<Checked> readChecked(StoredFile file, MemorySegment into, ReadListener listener)
+            throws IOException {
         read(file, into);
-        fetched.accept(file.size());
+        listener.fetched(file.size());
         return Optional.of(new Checked(Optional.empty())).filter(_ -> keepsChecksum.test(file.path()));
     }
 

@@ -134,11 +134,6 @@ record AmazonRule(
         return key.startsWith(prefix) && size > largerThanBytes && size < smallerThanBytes;
     }
 
-    @Override
-    public boolean mayCoverAny(String keyPrefix) {
-        return keyPrefix.startsWith(prefix) || prefix.startsWith(keyPrefix);
-    }
-
     /** Amazon waits for the next midnight, but not every store does. */
     @Override
     public Optional<Instant> expiry(Subject object) throws IOException {

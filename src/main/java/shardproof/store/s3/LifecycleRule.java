@@ -24,11 +24,6 @@ interface LifecycleRule {
     /** False if the listing alone shows that the rule spares such an object. */
     boolean mayCover(String key, long size);
 
-    /** False if it spares every key that has this prefix. */
-    default boolean mayCoverAny(String keyPrefix) {
-        return true;
-    }
-
     /** The earliest time at which the rule deletes an object that it {@link #mayCover}; empty if it never does. */
     Optional<Instant> expiry(Subject object) throws IOException;
 }

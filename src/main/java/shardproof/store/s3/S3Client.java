@@ -38,8 +38,12 @@ final class S3Client implements AutoCloseable {
     private volatile boolean endpointKnown;
 
     S3Client(S3Settings.Resolved settings, RetryPolicy policy, Addresses.Resolver resolver) {
+        this(settings, settings.place(), policy, resolver);
+    }
+
+    S3Client(S3Settings.Resolved settings, Place place, RetryPolicy policy, Addresses.Resolver resolver) {
         this.settings = settings;
-        amazon = settings.place().kind() == Place.Kind.AMAZON;
+        amazon = place.kind() == Place.Kind.AMAZON;
         this.policy = policy;
         credentials = new Credentials(settings.credentials(), policy);
         addresses = new Addresses(resolver, policy);

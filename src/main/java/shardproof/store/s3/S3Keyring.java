@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import shardproof.store.Keyring;
 import shardproof.store.StoredFile;
@@ -15,6 +16,9 @@ import shardproof.store.s3.HttpTransport.Response;
 final class S3Keyring implements Keyring {
     /** Amazon keeps this key itself, and nobody can disable it. Other stores get it from a key server. */
     private static final String STORES_OWN = "AES256";
+
+    /** Manifests have this in place of a key that could be taken away. */
+    private static final String NO_KEY = "no-key";
 
     private final S3Client client;
     private final boolean amazon;
@@ -34,20 +38,31 @@ final class S3Keyring implements Keyring {
         this.asked = asked;
     }
 
-    @Override
-    public void learn(StoredFile file) throws IOException {
-        if (!asked.elsewhere(file)) {
-            note(file, new ListedObject(client, file).head(Map.of(), Map.of()));
-        }
+    /** Only Amazon is believed to have named every key that a file can be lost with. */
+    static Optional<String> keyOf(Response head, boolean amazon) {
+        return head.header("x-amz-server-side-encryption-aws-kms-key-id")
+                .or(() -> head.header("x-goog-encryption-kms-key-name"))
+                .or(() ->
+                        head.header("x-amz-server-side-encryption").filter(key -> !(amazon && key.equals(STORES_OWN))))
+                .or(() -> Optional.of(NO_KEY).filter(_ -> amazon));
     }
 
-    void note(StoredFile file, Response head) {
-        head.header("x-amz-server-side-encryption-aws-kms-key-id")
-                .or(() -> head.header("x-goog-encryption-kms-key-name"))
-                .or(() -> head.header("x-amz-server-side-encryption"))
-                .filter(key -> file.size() > 0 && !(amazon && key.equals(STORES_OWN)))
-                .ifPresent(key ->
-                        witnesses.merge(key, new Witness(file, isCold(head)), (kept, next) -> kept.cold ? next : kept));
+    @Override
+    public boolean learnsAnyway(StoredFile file) throws IOException {
+        return asked.elsewhere(file);
+    }
+
+    @Override
+    public String learn(StoredFile file) throws IOException {
+        return note(file, new ListedObject(client, file).head(Map.of(), Map.of()));
+    }
+
+    String note(StoredFile file, Response head) {
+        String key = keyOf(head, amazon).orElse(NO_KEY);
+        if (file.size() > 0 && !key.equals(NO_KEY)) {
+            witnesses.merge(key, new Witness(file, isCold(head)), (kept, next) -> kept.cold ? next : kept);
+        }
+        return key;
     }
 
     @Override

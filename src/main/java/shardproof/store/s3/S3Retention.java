@@ -95,15 +95,6 @@ final class S3Retention implements Retention {
         return Optional.of(keyring);
     }
 
-    @Override
-    public boolean mayDeleteIn(String folder) throws IOException {
-        String prefix = S3Path.parse(folder).key();
-        return !amazon
-                || lifecycle == null
-                || lifecycle.doubt() != null
-                || lifecycle.rules().stream().anyMatch(rule -> rule.mayCoverAny(prefix));
-    }
-
     private final class Asked implements LifecycleRule.Subject {
         private final StoredFile file;
         private final Response head;

@@ -10,8 +10,8 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import shardproof.store.FolderIdentity;
 import shardproof.store.Listing;
 import shardproof.store.NoSuchBucketException;
@@ -35,9 +35,13 @@ public final class S3Store implements Store {
     }
 
     S3Store(S3Settings settings, RetryPolicy policy, Addresses.Resolver resolver) throws IOException {
-        S3Settings.Resolved resolved = settings.resolve();
-        client = new S3Client(resolved, policy, resolver);
-        place = resolved.place();
+        this(settings.resolve(), null, policy, resolver);
+    }
+
+    /** {@code takenFor} lets a test's server stand for Amazon, which is otherwise known by its address alone. */
+    S3Store(S3Settings.Resolved resolved, @Nullable Place takenFor, RetryPolicy policy, Addresses.Resolver resolver) {
+        place = takenFor == null ? resolved.place() : takenFor;
+        client = new S3Client(resolved, place, policy, resolver);
         URI endpoint = resolved.endpoint();
         endpointPath = endpoint == null ? "" : CharMatcher.is('/').trimFrom(endpoint.getPath());
     }
@@ -143,8 +147,9 @@ public final class S3Store implements Store {
     }
 
     @Override
-    public Optional<Checked> readChecked(StoredFile file, MemorySegment into, LongConsumer fetched) throws IOException {
-        return new WholeRead(client, file).into(into, fetched).map(checksum -> new Checked(checksum.sha256()));
+    public Optional<Checked> readChecked(StoredFile file, MemorySegment into, ReadListener listener)
+            throws IOException {
+        return new WholeRead(client, file).into(into, listener).map(checksum -> new Checked(checksum.sha256()));
     }
 
     @Override

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import shardproof.common.Parallel;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
@@ -22,6 +22,7 @@ final class WholeRead {
 
     private final StoredFile file;
     private final ListedObject object;
+    private final boolean amazon;
     private final Map<Integer, Long> partSizes = new HashMap<>();
     private Optional<ObjectChecksum> checksum = Optional.empty();
 
@@ -33,29 +34,30 @@ final class WholeRead {
     WholeRead(S3Client client, StoredFile file) throws IOException {
         this.file = file;
         this.object = new ListedObject(client, file);
+        this.amazon = client.isAmazons();
     }
 
     /** Returns the checksum that the bytes match, if the store keeps one. */
-    Optional<ObjectChecksum> into(MemorySegment memory, LongConsumer fetched) throws IOException {
+    Optional<ObjectChecksum> into(MemorySegment memory, Store.ReadListener listener) throws IOException {
         MemorySegment into = Segments.forAnyThread(memory);
         S3Download.Receiver filling = S3Download.Receiver.filling(into);
         S3Download.Receiver counting = (at, piece) -> {
-            fetched.accept(piece.byteSize());
+            listener.fetched(piece.byteSize());
             filling.accept(at, piece);
         };
         return repeat(() -> {
             if (file.size() <= PART_BYTES) {
-                return readAtOnce(into, counting);
+                return readAtOnce(into, counting, listener::encryptedWith);
             }
             readSpan(object, 0, into.byteSize(), counting);
-            return matchesStored(into::asSlice);
+            return matchesStored(into::asSlice, listener::encryptedWith);
         });
     }
 
     Optional<ObjectChecksum> into(Store.Copy copy) throws IOException {
         return repeat(() -> {
             copy.fill();
-            return matchesStored(copy::slice);
+            return matchesStored(copy::slice, copy::encryptedWith);
         });
     }
 
@@ -106,9 +108,11 @@ final class WholeRead {
         });
     }
 
-    private boolean readAtOnce(MemorySegment into, S3Download.Receiver filling) throws IOException {
+    private boolean readAtOnce(MemorySegment into, S3Download.Receiver filling, Consumer<String> key)
+            throws IOException {
         S3Download download = new S3Download(object, 0, into.byteSize(), filling);
         download.run();
+        download.head().flatMap(head -> S3Keyring.keyOf(head, amazon)).ifPresent(key);
         checksum = usable(download.checksum());
         if (checksum.isPresent()) {
             return download.matches(checksum.get(), into, this::partSize);
@@ -117,8 +121,9 @@ final class WholeRead {
         return true;
     }
 
-    private boolean matchesStored(ObjectChecksum.Content content) throws IOException {
+    private boolean matchesStored(ObjectChecksum.Content content, Consumer<String> key) throws IOException {
         HttpTransport.Response head = object.head(Map.of(), ObjectChecksum.WANTED);
+        S3Keyring.keyOf(head, amazon).ifPresent(key);
         checksum = usable(ObjectChecksum.of(head));
         if (checksum.isPresent()) {
             return checksum.get().matches(content, file.size(), this::partSize);

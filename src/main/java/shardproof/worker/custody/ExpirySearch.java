@@ -55,9 +55,10 @@ final class ExpirySearch {
     /** What the store has said of one file. */
     private record Told(@Nullable Instant expires, Result.@Nullable Refused untold) {}
 
-    private interface Question {
+    /** A request about one file, which may show when it expires. */
+    private interface Question<T> {
         @Nullable
-        Instant expires(StoredFile file) throws IOException;
+        Instant expires(T file) throws IOException;
     }
 
     private ExpirySearch(Store store, String archive, TaskContext context) {
@@ -104,33 +105,19 @@ final class ExpirySearch {
                     Code.ARCHIVE_NOT_DURABLE, archive + " lies on " + memory.get() + ", which is lost at a restart");
         }
         Retention retention = ask(() -> store.retention(archive));
+        if (ask(() -> retention.mayDeleteIn(archive))) {
+            askOfFiles(task, asked, retention);
+        }
         Optional<Keyring> keyring = retention.keyring();
         if (keyring.isPresent()) {
-            searchWithKeys(task, asked, retention, keyring.get());
-        } else if (ask(() -> retention.mayDeleteIn(archive))) {
-            askOfFiles(task, asked, retention::expires);
+            requireUsable(keyring.get());
         }
         if (task.part() == 0) {
             requireNoReplica(asked.layout().sources(), task.shards());
         }
     }
 
-    /** Where a sample shows several keys, as when each tenant has its own, it says nothing of the other files' keys. */
-    private void searchWithKeys(ProbeTask.Expiry task, ProbeTask.AnyArchive asked, Retention retention, Keyring keyring)
-            throws IOException {
-        var sample = new KeySample();
-        askOfFiles(task, asked, file -> {
-            if (sample.picks(file)) {
-                keyring.learn(file);
-            }
-            return retention.expires(file);
-        });
-        if (keyring.keys().size() > 1 && !sample.isWhole()) {
-            askOfFiles(task, asked, file -> {
-                keyring.learn(file);
-                return null;
-            });
-        }
+    private void requireUsable(Keyring keyring) throws IOException {
         ReadAhead.forPath(archive)
                 .forEach(
                         keyring.keys(),
@@ -154,7 +141,7 @@ final class ExpirySearch {
         }
     }
 
-    private void askOfFiles(ProbeTask.Expiry task, ProbeTask.AnyArchive asked, Question question) throws IOException {
+    private void askOfFiles(ProbeTask.Expiry task, ProbeTask.AnyArchive asked, Retention retention) throws IOException {
         EvidenceStore evidence = context.evidence;
         Node node = Node.parse(evidence.get(task.node()));
         String below = node.facts().get(Node.ARCHIVE);
@@ -168,18 +155,38 @@ final class ExpirySearch {
                     .filter(entry -> entry.rows() > 0)
                     .filter(entry -> entry.shard() == FileEntry.ANY_SHARD || shards.contains(entry.shard()))
                     .toList();
-            ReadAhead.forPath(archive)
-                    .forEach(files, _ -> 0, entry -> tell(question, entry.file().physical()), this::keep);
+            askOf(files, entry -> retention.expires(entry.file().physical()));
+            Optional<Keyring> keyring = retention.keyring();
+            if (keyring.isPresent()) {
+                var keys = new RecordedKeys(keyring.get(), files);
+                Question<FileEntry> forKey = entry -> {
+                    keys.learn(entry);
+                    return null;
+                };
+                askOf(keys.witnesses(), forKey);
+                askOf(keys.doubted(), forKey);
+            }
         });
         if (task.part() == 0) {
             ask(() -> new ArchiveListing(context, asked.layout())
-                            .askOfSupportingFiles(files -> tellAll(question, files)))
+                            .askOfSupportingFiles(files -> tellAll(retention, files)))
                     .forEach((file, told) -> keep(FileEntry.unread(file), told));
         }
     }
 
+    private void askOf(List<FileEntry> files, Question<FileEntry> question) throws IOException {
+        ReadAhead.forPath(archive).forEach(files, _ -> 0, entry -> tell(question, entry), this::keep);
+    }
+
     /** Every shard's rows need a table's metadata and delete files. One that is gone may only have been superseded. */
-    private Map<StoredFile, Told> tellAll(Question question, Set<StoredFile> files) throws IOException {
+    private Map<StoredFile, Told> tellAll(Retention retention, Set<StoredFile> files) throws IOException {
+        Keyring keyring = retention.keyring().orElse(null);
+        Question<StoredFile> question = file -> {
+            if (keyring != null && !keyring.learnsAnyway(file)) {
+                keyring.learn(file);
+            }
+            return retention.expires(file);
+        };
         Map<StoredFile, Told> all = new LinkedHashMap<>();
         ReadAhead.forPath(archive).forEach(List.copyOf(files), _ -> 0, file -> tell(question, file), (file, told) -> {
             context.counters.listed(1);
@@ -212,7 +219,7 @@ final class ExpirySearch {
     }
 
     /** Only a store that is out of reach ends the search. */
-    private static Told tell(Question question, StoredFile file) throws IOException {
+    private static <T> Told tell(Question<T> question, T file) throws IOException {
         try {
             return new Told(
                     ask(() -> Optional.ofNullable(question.expires(file))).orElse(null), null);

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import shardproof.format.FileFault;
 import shardproof.input.RowSource;
 import shardproof.job.FileRole;
@@ -58,6 +59,7 @@ final class PickedRows implements AutoCloseable {
     boolean add(
             StoredFile file,
             String sha256,
+            @Nullable String encryptionKey,
             Function<FileRole.Data, RowSource> open,
             FileRole.Data role,
             RowScanner.RowFilter keys)
@@ -84,12 +86,14 @@ final class PickedRows implements AutoCloseable {
             int shard = found.size() == 1 ? found.keySet().iterator().next() : FileEntry.ANY_SHARD;
             holding.merge(
                     file,
-                    new FileEntry(file, sha256, count, shard),
+                    new FileEntry(file, sha256, count, shard, 0, encryptionKey),
                     (before, _) -> new FileEntry(
                             file,
                             sha256,
                             before.rows() + count,
-                            before.shard() == shard ? shard : FileEntry.ANY_SHARD));
+                            before.shard() == shard ? shard : FileEntry.ANY_SHARD,
+                            0,
+                            encryptionKey));
         }
         return !found.isEmpty();
     }

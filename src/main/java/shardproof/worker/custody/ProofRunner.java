@@ -81,6 +81,7 @@ public record ProofRunner(TaskContext context, TaskStores stores, InputReader re
                                             target.scanned().entry().file(),
                                             requireNonNull(
                                                     target.scanned().entry().sha256()),
+                                            target.scanned().entry().encryptionKey(),
                                             open,
                                             role,
                                             keys)));
@@ -130,7 +131,8 @@ public record ProofRunner(TaskContext context, TaskStores stores, InputReader re
                         if (fetched.failure() == null && Arrays.binarySearch(twins, markOf(fetched.sha256())) < 0) {
                             Function<FileRole.Data, RowSource> open = role -> input.open(split, role, fetched::content);
                             var role = (FileRole.Data) input.roleOf(split);
-                            if (rows.add(file, fetched.sha256(), open, role, keys) && erased.admits(role)) {
+                            if (rows.add(file, fetched.sha256(), fetched.encryptionKey(), open, role, keys)
+                                    && erased.admits(role)) {
                                 erased.add(open, role, keys);
                             }
                         }

@@ -76,6 +76,7 @@ public final class InputReader {
         private @Nullable String knownSha256;
 
         private @Nullable BlockHashes hashes;
+        private @Nullable String encryptionKey;
 
         private Fetched(StoredFile file, Buffers.Lender buffers) throws IOException {
             sums = new FileChecksums(0);
@@ -105,6 +106,11 @@ public final class InputReader {
                 sums.add(held());
             }
             return sums.sha256();
+        }
+
+        /** Null if the store has not told. */
+        public @Nullable String encryptionKey() {
+            return encryptionKey;
         }
 
         public BlockChecksums blockChecksums() {
@@ -223,7 +229,18 @@ public final class InputReader {
             knownSha256 = null;
             sums = new FileChecksums(file.size());
             if (whole != null) {
-                Optional<Store.Checked> checked = context.store.readChecked(file, whole.bytes(), bytesFetched::add);
+                Optional<Store.Checked> checked =
+                        context.store.readChecked(file, whole.bytes(), new Store.ReadListener() {
+                            @Override
+                            public void fetched(long bytes) {
+                                bytesFetched.add(bytes);
+                            }
+
+                            @Override
+                            public void encryptedWith(String key) {
+                                encryptionKey = key.intern();
+                            }
+                        });
                 knownSha256 = checked.flatMap(Store.Checked::sha256).orElse(null);
                 return checked.isPresent();
             }
@@ -249,6 +266,11 @@ public final class InputReader {
                 @Override
                 public MemorySegment slice(long offset, long length) {
                     return requireNonNull(written).slice(offset, length);
+                }
+
+                @Override
+                public void encryptedWith(String key) {
+                    encryptionKey = key.intern();
                 }
             };
             boolean checked = context.store.copyChecked(file, checkable).isPresent();

@@ -187,7 +187,8 @@ final class FileScans {
         int shard = record.shards().size() == 1 ? record.shards().getFirst() : FileEntry.ANY_SHARD;
         long outside = result.outsideRows();
         long compared = result.rows() - outside - result.unmappedRows();
-        return new ScannedFile(new FileEntry(file, sha256, compared, shard, outside), record);
+        String key = role.owner() == FileRole.ARCHIVE ? fetched.encryptionKey() : null;
+        return new ScannedFile(new FileEntry(file, sha256, compared, shard, outside, key), record);
     }
 
     /** Whether rows were left out by their stored values, although their folder would have them compared. */

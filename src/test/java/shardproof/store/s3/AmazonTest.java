@@ -201,6 +201,26 @@ class AmazonTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {100, WholeRead.PART_BYTES + 1})
+    void aReadTellsTheFilesKey(int size) throws IOException {
+        StoredFile file =
+                put(ServedObject.of(new byte[size]).withHeader("x-amz-server-side-encryption-aws-kms-key-id", "arn"));
+        List<String> keys = new ArrayList<>();
+
+        var _ = store.readChecked(file, MemorySegment.ofArray(new byte[size]), new Store.ReadListener() {
+            @Override
+            public void fetched(long bytes) {}
+
+            @Override
+            public void encryptedWith(String key) {
+                keys.add(key);
+            }
+        });
+
+        assertThat(keys).containsExactly("arn");
+    }
+
     /** Its last byte is wrong after the first few fills. */
     private static final class FlippedCopy implements Store.Copy {
         final byte[] bytes;
