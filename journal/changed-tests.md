@@ -136,3 +136,13 @@ The model now demands of any top-up that the archive has exactly the released ro
 
 `RandomFaultsTest` failed once before its first fault, in term 1, with all nodes open and within one entry of each other. Its set-up waited for every node to equal a copy of the leader's entries, while its clients were already writing.
 One entry between the copy and the comparison made that impossible for good. The set-up now waits until every node begins with that copy. The clients, faults, seeds and limits are unchanged, and so is the exact comparison after the clients have stopped.
+
+## The simulation's rule on extra keys beside a changed released source
+
+Session 1 of the round after 0.8.0. Other changes shifted the seeds, and seed 3871 of 4,000 then failed. A released shard's source had lost
+an empty file, and another file had been put back with the same rows. The archive had one late row. The product said MISMATCH, listed that row
+as `extra`, and said to keep it. The model demanded a refusal for any `extra` key once a released file's bytes were gone.
+
+The promise is that a released key is never listed as `extra`, and the rule on advice lets a list stand if the release is proved in the source.
+So the model was wrong: it used the files' bytes as a stand-in for their rows. It now allows such a list only if the source still holds
+every released row, and then also demands that the reason says to keep the rows. Refusing in the product instead would have hidden a true key for no gain.

@@ -329,7 +329,7 @@ final class SimulationPromises {
         boolean verified = answer.verdict() == Verdict.VERIFIED;
         // A list that is cut off may end before the extra key. Then checkVerdict has seen that none is reported.
         if (rows(left) < rows(released.source())
-                || (extra && !cutOff && !sameBytes)
+                || (extra && !cutOff && !holdsRows(released.source(), left))
                 || (cutOff && anyGone(released, left))
                 || (verified && !rowsOf(left).containsAll(rowsOf(released.source())))) {
             return Set.of(Verdict.REFUSED);
@@ -345,8 +345,13 @@ final class SimulationPromises {
     /** Whether a verdict on these files could call released rows extra, or pass without them. */
     private static boolean endangersHistory(Covered released, List<Version> source, SimulationAnswer answer, Job job) {
         return rows(source) < rows(released.source())
-                || answer.offenders().containsValue(Offender.Kind.EXTRA)
+                || (answer.offenders().containsValue(Offender.Kind.EXTRA) && !holdsRows(released.source(), source))
                 || answer.offenders().size() > job.offenderCap();
+    }
+
+    /** No released key can be extra then, whatever became of the files. */
+    private static boolean holdsRows(List<Version> released, List<Version> now) {
+        return Multisets.containsOccurrences(HashMultiset.create(rowsOf(now)), HashMultiset.create(rowsOf(released)));
     }
 
     private static boolean keepsBytes(List<Version> before, List<Version> now) {
@@ -493,7 +498,10 @@ final class SimulationPromises {
             Decision.Offences reported = decision.offences();
             events.require(
                     rows(covered.source()) >= rows(kept.source())
-                            && (reported == null || reported.totals().getOrDefault(Offender.Kind.EXTRA, 0L) == 0),
+                            && (reported == null
+                                    || reported.totals().getOrDefault(Offender.Kind.EXTRA, 0L) == 0
+                                    || (holdsRows(kept.source(), covered.source())
+                                            && String.valueOf(decision.reason()).contains("keep"))),
                     HISTORY,
                     "%s",
                     decision);
