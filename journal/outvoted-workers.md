@@ -17,7 +17,10 @@ in any task. One against one is enough here, because the votes are not equal: th
 A scan that meets a damaged file does not fail, but ends as *partial*. It is passed on too, since memory can damage bytes after their checksum. So a chunk with a file that really is damaged is read twice.
 
 The first worker has already put the archive in doubt, as it must, since a release could pass meanwhile. I had expected the second read to end that doubt. It did not: only a round that *begins* after
-a finding ends it, so the run gave the right verdicts and still no answer. A run now takes one more round for that. It costs two listings and reads nothing.
+a finding ends it, so the run gave the right verdicts and still no answer. A run now takes one more round for that.
+
+At first it took that round only if every chunk still had its scan. That passed my tests, and failed on real processes. The likely cause is a finding that the bad worker sent after another's scan was kept, which drops that scan. So the round
+is now taken whenever the last one has read the whole archive.
 
 ## Results that contradict each other
 
@@ -47,6 +50,18 @@ No verdict rests on a vote. New results face the same checks as the old.
 
 Thirty seconds, as for a wrong key, would bring a faulty machine back before anybody has seen its name, to waste more tasks. It stays aside for ten minutes. But a store that fails a read now and then has sound workers
 outvoted too, so once a quarter of the workers are aside, further ones get thirty seconds. If all are aside, all work.
+
+## On real processes
+
+The same six workers, on busy cores. An undisturbed run took 75 s. Every answer was right, and no human was needed.
+
+| Fault of one worker | Time | Reads | Named | Runs |
+|---|---|---|---|---|
+| One wrong hash, which fell in a source scan | 1.25; 1.21 | 1.05; 1.06 | Yes | 2 |
+| 2% of its reads are corrupt | 1.12 | 1.00 | No, since its own repeats succeed | 1 |
+| All its reads are corrupt | 1.21 | 1.19 | Yes | 1, after two that left the archive in doubt |
+
+The worker that corrupts all reads was set aside only 59 s into the comparison, since a scan tries up to 64 files three times each before it gives up.
 
 ## Limits
 
