@@ -3,6 +3,7 @@ package shardproof.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
+import shardproof.api.UnavailableException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -371,6 +372,75 @@ class SchedulerTest {
     private CompletableFuture<Reply.Assigned> pollWhenThrottled(String worker, String... running) {
         return scheduler.poll(new Request.Poll(
                 worker, worker, "", ++sequence, 4, 4, List.of(running), Map.of(), Map.of("s3://data/", "SlowDown")));
+    }
+
+    @Test
+    void aSecondLookWaitsForAWorkerThatIsBusyWithAnotherJob() {
+        WorkerChoice.Finisher first = firstLookBeside("busy");
+        CompletableFuture<Result> second = secondLook("second", first);
+
+        for (int seconds = 0; seconds < 120; seconds++) {
+            var _ = pollWhenFull("first");
+            var _ = pollWhenFull("busy", "long");
+            tick(TICKS_PER_SECOND);
+        }
+        finish("busy", "long", new Result.Done());
+        assertThat(granted(poll("busy"))).containsExactly("second");
+        for (int seconds = 0; seconds < 10; seconds++) {
+            var _ = poll("busy", "second");
+            tick(TICKS_PER_SECOND);
+        }
+        finish("busy", "second", new Result.Done());
+
+        assertThat(second).isCompletedWithValue(new Result.Done());
+    }
+
+    @Test
+    void butNotForOneThatHangsInATaskWhichAnotherHasDoneSince() {
+        CompletableFuture<Result> second = secondLook("second", firstLookBeside("hung"));
+
+        for (int seconds = 0; seconds < 120 && !second.isDone(); seconds++) {
+            var _ = pollWhenFull("hung", "long");
+            CompletableFuture<Reply.Assigned> idle = poll("first");
+            tick(TICKS_PER_SECOND);
+            granted(idle).forEach(copy -> finish("first", copy, new Result.Done()));
+        }
+
+        assertThat(scheduler.hasTasks("other")).isFalse();
+        assertThat(second.exceptionNow()).isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    void secondLooksThatWaitBehindOneThatHangsFailWithIt() {
+        WorkerChoice.Finisher first = firstLookBeside("hung");
+        CompletableFuture<Result> held = secondLook("held", first);
+        assertThat(granted(poll("hung", "long"))).containsExactly("held");
+        CompletableFuture<Result> waiting = secondLook("waiting", first);
+
+        for (int seconds = 0; seconds < 120 && !held.isDone(); seconds++) {
+            var _ = pollWhenFull("first");
+            var _ = pollWhenFull("hung", "long", "held");
+            tick(TICKS_PER_SECOND);
+        }
+
+        assertThat(List.of(held, waiting)).allMatch(CompletableFuture::isCompletedExceptionally);
+    }
+
+    /** Leaves the other worker with the task "long" of another job. */
+    private WorkerChoice.Finisher firstLookBeside(String other) {
+        var _ = scheduler.submit(inspection("long", "other"));
+        assertThat(granted(poll(other))).containsExactly("long");
+        tick(1);
+        WorkerChoice choice = WorkerChoice.avoiding(Set.of());
+        var _ = scheduler.submit(inspection("task", "job"), choice);
+        assertThat(granted(poll("first"))).containsExactly("task");
+        finish("first", new Result.Done());
+        return choice.finisher();
+    }
+
+    private CompletableFuture<Result> secondLook(String id, WorkerChoice.Finisher first) {
+        var sweep = new Assignment(id, "job", "revision", new ScratchTask.Sweep("", List.of()), false);
+        return scheduler.submit(sweep, WorkerChoice.otherThan(first, "only one has looked"));
     }
 
     private void sweep(String id) {

@@ -144,7 +144,8 @@ final class Dispatcher {
 
     /** Gives idle workers a copy of each of the {@code open} tasks that takes far longer than its kind does, or whose worker lags. */
     void runStragglersTwice(Collection<OpenTask> open) {
-        if (!queue.isEmpty() || waiting.isEmpty()) {
+        // A second look may be waiting for the very worker that straggles.
+        if (waiting.isEmpty() || !queue.hasOnlySecondLooks()) {
             return;
         }
         long now = ticks.getAsLong();

@@ -67,6 +67,10 @@ final class FairQueue {
         return waitingByJob.isEmpty();
     }
 
+    boolean hasOnlySecondLooks() {
+        return waitingByJob.values().stream().allMatch(tasks -> tasks.stream().allMatch(task -> task.choice.bar != null));
+    }
+
     /**
      * The next task among those jobs whose first task is {@code eligible}. Tasks that avoid some workers are
      * passed over. It stays in the queue.

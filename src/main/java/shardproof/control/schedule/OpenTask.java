@@ -32,6 +32,9 @@ final class OpenTask {
 
     long submittedAt;
 
+    /** For a second look, the last tick at which it waited for a busy worker. */
+    long waitedUntil;
+
     /** The tick at which it was last leased or stalled. */
     long since;
 

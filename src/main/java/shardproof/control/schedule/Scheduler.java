@@ -49,7 +49,7 @@ public final class Scheduler {
     /** How long a second look waits for there to be a worker that may take it, such as one that restarts. */
     private static final int SECOND_WORKER_TICKS = 10 * TICKS_PER_SECOND;
 
-    /** How long it may take while nothing of its job moves: this, and a multiple of the first look's time. */
+    /** How long it may take, apart from its wait for a busy worker, while nothing of its job moves: this, and a multiple of the first look's time. */
     private static final int SECOND_LOOK_TICKS = 20 * TICKS_PER_SECOND;
 
     private static final int SECOND_LOOK_FACTOR = 4;
@@ -112,6 +112,7 @@ public final class Scheduler {
             task = new OpenTask(assignment, submitted++, null, choice);
             task.since = ticks;
             task.submittedAt = ticks;
+            task.waitedUntil = ticks;
             tasks.put(assignment.id(), task);
             dispatcher.open(task);
             if (!task.avoided.isEmpty()) {
@@ -461,11 +462,29 @@ public final class Scheduler {
         if (hadWorkerAt == null) {
             return;
         }
-        long idle = ticks - Math.max(task.submittedAt, lastMoveByJob.getOrDefault(task.job(), 0L));
-        long first = Objects.requireNonNull(task.choice.bar).first().ticksTaken;
-        if (ticks - hadWorkerAt > SECOND_WORKER_TICKS || idle > SECOND_LOOK_TICKS + SECOND_LOOK_FACTOR * first) {
-            failUnseen(task, "");
+        if (task.holders.isEmpty()
+                && task.stalledAt < 0
+                && present().anyMatch(worker -> !worker.leases.isEmpty() && faults.mayRun(worker, task))) {
+            task.waitedUntil = ticks;
         }
+        long idle = ticks - Math.max(task.waitedUntil, lastMoveByJob.getOrDefault(task.job(), 0L));
+        WorkerChoice.Finisher first = firstOf(task);
+        if (ticks - hadWorkerAt > SECOND_WORKER_TICKS) {
+            failUnseen(task, "");
+        } else if (idle > SECOND_LOOK_TICKS + SECOND_LOOK_FACTOR * first.ticksTaken) {
+            // Those behind it would go to the same worker, and hang there one after another.
+            List<OpenTask> ended = secondLooks.keySet().stream()
+                    .filter(each -> each.equals(task)
+                            || (each.holders.isEmpty()
+                                    && each.job().equals(task.job())
+                                    && firstOf(each).id().equals(first.id())))
+                    .toList();
+            ended.forEach(each -> failUnseen(each, ""));
+        }
+    }
+
+    private static WorkerChoice.Finisher firstOf(OpenTask secondLook) {
+        return Objects.requireNonNull(secondLook.choice.bar).first();
     }
 
     /** A failure is no move of the job, or each of its other second looks would wait anew. */
