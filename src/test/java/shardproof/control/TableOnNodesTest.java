@@ -8,6 +8,11 @@ import static shardproof.reconcile.Verdict.VERIFIED;
 
 import com.google.common.base.Suppliers;
 import com.sun.net.httpserver.HttpServer;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -87,6 +92,34 @@ class TableOnNodesTest extends OnNodes {
         assertThat(site.check(0, site.certificate(0)).refusal()).isNull();
 
         assertThat(Set.copyOf(resolvers)).hasSize(2);
+    }
+
+    @Test
+    void twoWorkersPlanEachPartOfACommitThatComesBetweenTheListings() {
+        site.verify();
+        AtomicInteger resolved = new AtomicInteger();
+        AtomicReference<String> lastState = new AtomicReference<>();
+        SetMultimap<List<?>, String> planners = Multimaps.synchronizedSetMultimap(HashMultimap.create());
+        beforeTask = (worker, task) -> {
+            if (task instanceof ListingTask.ResolveTable && resolved.incrementAndGet() == 2) {
+                assertThatCode(() -> {
+                            table.append(List.of(9L));
+                            table.rollBack();
+                        })
+                        .doesNotThrowAnyException();
+            }
+            if (task instanceof ListingTask.PlanTable plan) {
+                planners.put(List.of(plan.state(), plan.part()), worker);
+                lastState.set(plan.state());
+            }
+        };
+
+        assertThat(site.release(0, null).refusal()).isNull();
+
+        assertThat(planners.keySet())
+                .filteredOn(part -> part.getFirst().equals(lastState.get()))
+                .isNotEmpty()
+                .allMatch(part -> planners.get(part).size() == 2);
     }
 
     @ParameterizedTest

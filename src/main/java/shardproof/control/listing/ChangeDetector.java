@@ -304,7 +304,7 @@ public final class ChangeDetector {
                         ? started.runOn(written)
                         : session.job.archiveSettings().table() == null
                                 ? started.run()
-                                : started.runOnTable(deal::plan))
+                                : started.runOnTable(deal))
                 .whenComplete((_, _) -> room.endListing())
                 .thenRun(deal::remember);
         return listed.thenCompose(done -> record(started, scope, by))

@@ -42,7 +42,7 @@ final class KeptPlan {
         String id = Json.sha256(JobContext.SOFTWARE, session.revision, table.state(), part);
         KeptResult kept = session.ledger.result(job, id);
         ListingResult.Planned earlier = kept == null ? null : (ListingResult.Planned) kept.result();
-        return workers.run("part " + index, new ListingTask.PlanTable(pass, table.state(), part, earlier))
+        return workers.plan(index, new ListingTask.PlanTable(pass, table.state(), part, earlier))
                 .thenApply(planned -> {
                     parts.put(id, new KeptResult(FileRole.ARCHIVE, planned));
                     return planned;

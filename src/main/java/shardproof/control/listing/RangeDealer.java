@@ -3,6 +3,13 @@ package shardproof.control.listing;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
+import shardproof.control.runtime.TaskFailedException;
+import shardproof.task.ListingResult.Planned;
+import shardproof.task.ListingResult.Resolved;
+import shardproof.task.ListingTask.PlanTable;
+import shardproof.task.ListingTask.ResolveTable;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -59,21 +66,21 @@ final class RangeDealer {
     }
 
     /** Who has done which part of one listing. */
-    final class Deal {
+    final class Deal implements TablePlan.Dealer {
         private final Map<Stretch, Finisher> listers = new HashMap<>();
-        private final Map<String, Finisher> planners = new HashMap<>();
+        private final Map<Object, Finisher> planners = new HashMap<>();
 
         /** Those of the listing that this one repeats. */
         private final Map<Stretch, Finisher> firstListers;
 
-        private final Map<String, Finisher> firstPlanners;
+        private final Map<Object, Finisher> firstPlanners;
 
         /** By top folder. */
         private final NavigableMap<String, SecondLook> looks;
 
         private Deal(
                 Map<Stretch, Finisher> firstListers,
-                Map<String, Finisher> firstPlanners,
+                Map<Object, Finisher> firstPlanners,
                 NavigableMap<String, SecondLook> looks) {
             this.firstListers = new HashMap<>(firstListers);
             this.firstPlanners = firstPlanners;
@@ -103,18 +110,46 @@ final class RangeDealer {
             });
         }
 
-        /** A part that the first plan lacks is of a later commit. */
-        <R extends Result> CompletableFuture<R> plan(String step, Task<R> task) {
-            Finisher first = firstPlanners.get(step);
+        @Override
+        public CompletableFuture<Resolved> resolve() {
+            var task = new ResolveTable();
+            return step("resolve", task, task);
+        }
+
+        /** A part that the first listing lacks is of a later commit, and gets both its looks now. */
+        @Override
+        public CompletableFuture<Planned> plan(int index, PlanTable task) {
+            List<?> part = List.of(task.state(), task.part());
+            CompletableFuture<Planned> planned = step("part " + index, part, task);
             SecondLook look = looks.get(archive);
-            String last = lastPlanners.get(step);
+            if (look == null || firstPlanners.containsKey(part)) {
+                return planned;
+            }
+            // A worker takes a plan over only if it reads the same metadata.
+            return planned.thenCompose(first -> tasks.run(
+                            new PlanTable(task.pass(), task.state(), task.part(), first),
+                            look.after(Objects.requireNonNull(planners.get(part))))
+                    .thenApply(second -> {
+                        if (!second.equals(first)) {
+                            throw new TaskFailedException(Result.Refused.of(
+                                    new Refusal(Code.TRY_AGAIN, archive + ": two workers find different metadata")));
+                        }
+                        return second;
+                    }));
+        }
+
+        /** Steps of one name read the same metadata only if their {@code content} is equal, since a commit renumbers the parts. */
+        private <R extends Result> CompletableFuture<R> step(String name, Object content, Task<R> task) {
+            Finisher first = firstPlanners.get(content);
+            SecondLook look = looks.get(archive);
+            String last = lastPlanners.get(name);
             WorkerChoice choice = first != null && look != null
                     ? look.after(first)
                     : WorkerChoice.avoiding(
                             last != null && scheduler.hasWorkerBesides(job, Set.of(last)) ? Set.of(last) : Set.of());
             return tasks.run(task, choice).thenApply(result -> {
-                planners.put(step, choice.finisher());
-                lastPlanners.put(step, choice.finisher().id());
+                planners.put(content, choice.finisher());
+                lastPlanners.put(name, choice.finisher().id());
                 return result;
             });
         }

@@ -16,7 +16,6 @@ import shardproof.store.PathRange;
 import shardproof.task.ListingResult;
 import shardproof.task.ListingTask;
 import shardproof.task.Result;
-import shardproof.task.Task;
 
 /**
  * One state of an archive that is a table. Workers plan its parts into scratch, so the leader hears only of a run for each
@@ -25,14 +24,16 @@ import shardproof.task.Task;
  * @param snapshot the snapshot's id or the version; null for a table that has none yet
  */
 record TablePlan(@Nullable String snapshot, RunIndex runs) {
-    /** Runs a task, if it can on another worker than the last that had this step. */
+    /** Runs each step, if it can on another worker than the last that had it. */
     interface Dealer {
-        <R extends Result> CompletableFuture<R> run(String step, Task<R> task);
+        CompletableFuture<ListingResult.Resolved> resolve();
+
+        CompletableFuture<ListingResult.Planned> plan(int index, ListingTask.PlanTable task);
     }
 
     static CompletableFuture<TablePlan> make(Session session, String pass, Dealer workers) {
         var kept = new KeptPlan(session);
-        return workers.run("resolve", new ListingTask.ResolveTable())
+        return workers.resolve()
                 .thenCompose(table -> Futures.each(
                                 ContiguousSet.closedOpen(0, table.parts().size()),
                                 part -> kept.plan(pass, table, part, workers))
