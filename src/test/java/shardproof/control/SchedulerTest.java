@@ -3,7 +3,6 @@ package shardproof.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
-import shardproof.api.UnavailableException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Activity;
 import shardproof.api.Reply;
 import shardproof.api.Request;
+import shardproof.api.UnavailableException;
 import shardproof.api.WorkerActivity;
 import shardproof.common.Code;
 import shardproof.common.Refusal;

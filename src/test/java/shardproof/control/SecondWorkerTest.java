@@ -30,8 +30,10 @@ import shardproof.certificate.Envelope;
 import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.control.WatchedStore.Moment;
+import shardproof.reconcile.Verdict;
 import shardproof.store.PathRange;
 import shardproof.store.Place;
+import shardproof.store.Replication;
 import shardproof.task.ListingResult;
 import shardproof.task.ListingTask;
 import shardproof.task.ProbeTask;
@@ -247,6 +249,68 @@ class SecondWorkerTest extends OnNodes {
         join("odd", odd);
 
         assertRestsOnOne(() -> site.release(0, null));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andASearchForReplicatedDeletions(boolean fromAnotherJobsSource) throws IOException {
+        MemoryStore objects = new MemoryStore();
+        Place balancer = new Place("https://store.example");
+        moveToBucket(objects, balancer);
+        WatchedStore real = through(objects, balancer);
+        join("odd", through(objects, balancer));
+        join("sound", real);
+        if (fromAnotherJobsSource) {
+            site.verifyAndRelease();
+        }
+        String source = fromAnotherJobsSource ? "s3://input/next/" : "s3://rows/source/";
+        objects.objects.put(source + "all", Row.file(Row.all(9)).bytes());
+        objects.objects.put(
+                "s3://mirror/source/all", Row.file(Row.all(9).reversed()).bytes());
+        site.verifyAs("""
+                name: mirrored
+                columns: {workspace: int, id: int, title: string, body: string}
+                key: [workspace, id]
+                shards: {count: 1, column: workspace, rule: modulo}
+                source: {path: '%s', assume: [complete-listing]}
+                archive: {path: 's3://mirror/source/', assume: [visible-expiry%s]}
+                """.formatted(source, fromAnotherJobsSource ? "" : ", one-store"));
+        assertThat(site.check(0, null).refusal()).isNull();
+
+        real.replication = Replication.CARRIES_DELETIONS;
+
+        for (int turn = 0; turn < 20; turn++) {
+            assertThat(site.check(0, null).refusal()).contains("replicates deletions");
+        }
+    }
+
+    @Test
+    void adviceThatLacksASecondLookAtAnotherJobsHomeSaysSo() throws IOException {
+        join("odd", odd);
+        join("sound", sound);
+        site.verifyAndRelease();
+        site.delete("source");
+        site.write("copy/all", Row.all(9).subList(0, 1));
+        site.write("cold/all", Row.all(9));
+        dismissWorkers();
+        join("odd", odd);
+
+        String alike = """
+                name: alike
+                columns: {workspace: int, id: int, title: string, body: string}
+                key: [workspace, id]
+                shards: {count: 1, column: workspace, rule: modulo}
+                source: {path: copy/}
+                archive: {path: cold/}
+                """;
+
+        JobStatus alone = site.verifyAs(alike);
+
+        assertThat(alone.shards().getFirst().reason())
+                .contains("keep every row", "only one worker", "a second worker", "one-store")
+                .doesNotContain("retire");
+        site.verifyAs(ONE_STORE_JOB);
+        assertThat(verdicts(site.verifyAs(alike))).containsExactly(Verdict.MISMATCH);
     }
 
     @Test

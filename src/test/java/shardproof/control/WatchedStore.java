@@ -18,6 +18,7 @@ import shardproof.store.FileChangedException;
 import shardproof.store.FolderIdentity;
 import shardproof.store.Listing;
 import shardproof.store.Place;
+import shardproof.store.Replication;
 import shardproof.store.Retention;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
@@ -55,6 +56,8 @@ final class WatchedStore implements Store {
     final Map<String, Place> places = new ConcurrentHashMap<>();
 
     volatile boolean deletesNothing;
+
+    volatile Replication replication = Replication.SPARES;
 
     /** As if this machine had neither the folders nor keys. */
     volatile boolean abstains;
@@ -168,6 +171,11 @@ final class WatchedStore implements Store {
     @Override
     public void sync(String folder) {
         synced.add(folder);
+    }
+
+    @Override
+    public Replication replication(String folder, String mirror) {
+        return replication;
     }
 
     @Override

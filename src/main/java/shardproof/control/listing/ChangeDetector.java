@@ -302,9 +302,7 @@ public final class ChangeDetector {
                         scope.sources() ? surveys.list(owners).thenAccept(started::include) : Futures.done())
                 .thenCompose(admitted -> written != null
                         ? started.runOn(written)
-                        : session.job.archiveSettings().table() == null
-                                ? started.run()
-                                : started.runOnTable(deal))
+                        : session.job.archiveSettings().table() == null ? started.run() : started.runOnTable(deal))
                 .whenComplete((_, _) -> room.endListing())
                 .thenRun(deal::remember);
         return listed.thenCompose(done -> record(started, scope, by))

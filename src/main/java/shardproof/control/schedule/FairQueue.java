@@ -68,7 +68,8 @@ final class FairQueue {
     }
 
     boolean hasOnlySecondLooks() {
-        return waitingByJob.values().stream().allMatch(tasks -> tasks.stream().allMatch(task -> task.choice.bar != null));
+        return waitingByJob.values().stream()
+                .allMatch(tasks -> tasks.stream().allMatch(task -> task.choice.bar != null));
     }
 
     /**

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
+import shardproof.job.Assumption;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.job.SideSettings;
@@ -70,7 +71,9 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
         /** Nothing does, and its home shares a folder or a file's bytes with this archive. */
         SHARED,
         /** Nothing does: its rows are not found at its home. */
-        UNPROVED
+        UNPROVED,
+        /** Nothing does: some home has been looked at by only one worker, which may be reaching an older copy. */
+        UNSEEN
     }
 
     public record Near(Obligation obligation, Safety safety) {
@@ -125,7 +128,7 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
 
         Near released = first(each -> each.isRelease()
                 && (each.safety() == Safety.SHARED
-                        || (each.safety() == Safety.UNPROVED
+                        || ((each.safety() == Safety.UNPROVED || each.safety() == Safety.UNSEEN)
                                 && isAlike(job, each.obligation().terms()))));
         if (released != null && extra) {
             return new Judge.Ruling(Verdict.REFUSED, Code.RELEASED_ROWS_AT_RISK, refusal(released));
@@ -243,7 +246,8 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
 
     private @Nullable String whyKeep(@Nullable Near unsafe) {
         if (unsafe != null) {
-            return "the rows of " + ObligationText.describe(unsafe.obligation()) + " are not proved anywhere else";
+            return "the rows of " + ObligationText.describe(unsafe.obligation()) + " are not proved anywhere else"
+                    + (unsafe.safety() == Safety.UNSEEN ? ", since only one worker has looked for them" : "");
         }
         if (job.sources().stream().anyMatch(Job.Source::readsDatabase)) {
             return "a database may be a replica that lags, or may have had rows deleted";
@@ -269,7 +273,12 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
     private String refusal(Near released) {
         Obligation owed = released.obligation();
         String cure;
-        if (owed.job().equals(job.name())) {
+        if (released.safety() == Safety.UNSEEN) {
+            cure = "Those rows may be safe at " + owed.home().folder()
+                    + ", but only one worker has looked for them, so verify again with a second worker, or with "
+                    + Assumption.ONE_STORE + " in the archive's `assume` of the job " + owed.job()
+                    + " if no replica or cache answers for its store";
+        } else if (owed.job().equals(job.name())) {
             cure = owed.shard() < job.shardCount()
                     ? restoreTheSource(job.sources().get(owed.shard()))
                     : RESTORE_THE_SOURCE;

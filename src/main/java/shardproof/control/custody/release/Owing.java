@@ -88,10 +88,16 @@ public final class Owing {
     /** The ids of those obligations that are proved at their homes now, and will last there, without covered files or any in these folders. None is if a home lacks a second worker's look. */
     public CompletableFuture<Set<String>> provedApart(
             Session session, Collection<Obligation> owed, List<String> folders) {
+        return provedApartIfSeen(session, owed, folders).thenApply(proved -> proved.orElse(Set.of()));
+    }
+
+    /** The same, but absent if a home lacks that look. */
+    public CompletableFuture<Optional<Set<String>>> provedApartIfSeen(
+            Session session, Collection<Obligation> owed, List<String> folders) {
         return provedApart(session, owed, folders, List.of())
-                .thenApply(HomeProofs.AtHomes::lasting)
+                .thenApply(found -> Optional.of(found.lasting()))
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof UnavailableException
-                        ? completedFuture(Set.of())
+                        ? completedFuture(Optional.empty())
                         : CompletableFuture.failedFuture(failure));
     }
 

@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.runtime.Futures;
+import shardproof.control.tasks.SecondLook;
 import shardproof.control.tasks.Session;
+import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
@@ -22,15 +24,18 @@ import shardproof.task.ProbeTask;
 
 /**
  * Looks for replication between jobs: from a source that is already cleared for deletion to this archive, and from the
- * candidates' sources to the home of any owed rows. The search for expiry holds an archive against its own sources.
+ * candidates' sources to the home of any owed rows. The search for expiry holds an archive against its own sources, but
+ * takes a second look only for the archive's sake.
  */
 final class ReplicaStep {
     private final Candidates candidates;
     private final Set<MirroredFolders> pairs = new LinkedHashSet<>();
     private final Map<String, String> profiles = new HashMap<>();
+    private SecondLook look;
 
     ReplicaStep(Candidates candidates) {
         this.candidates = candidates;
+        look = SecondLook.at(candidates.session, FileRole.ARCHIVE).waived();
     }
 
     CompletableFuture<?> inspect(Collection<Obligation> covering, Collection<List<Home>> homes) {
@@ -39,9 +44,15 @@ final class ReplicaStep {
         }
         Session session = candidates.session;
         Job job = session.job;
+        Home own = Home.of(job, null, null);
+        for (int shard : candidates.shards()) {
+            if (SecondLook.at(session, shard).isNeeded()) {
+                add(job.sources().get(shard), own, shard);
+            }
+        }
         for (Obligation owed : covering) {
             if (owed.covers() && !CoveredTwins.isDeleted(session.ledger.find(owed.job()), owed)) {
-                add(requireNonNull(owed.cover()).export(), Home.of(job, null, null));
+                add(requireNonNull(owed.cover()).export(), own, FileRole.ARCHIVE);
             }
         }
         homes.stream()
@@ -50,18 +61,23 @@ final class ReplicaStep {
                 .distinct()
                 .filter(home -> !home.path().equals(job.archivePath()))
                 .forEach(home ->
-                        candidates.shards().forEach(shard -> add(job.sources().get(shard), home)));
+                        candidates.shards().forEach(shard -> add(job.sources().get(shard), home, shard)));
         if (pairs.isEmpty()) {
             return Futures.done();
         }
-        return session.run(new ProbeTask.FindReplicas(List.copyOf(pairs), profiles))
+        return look.run(
+                        new ProbeTask.FindReplicas(List.copyOf(pairs), profiles),
+                        first -> first.names().isEmpty(),
+                        (_, second) -> second)
                 .thenAccept(found -> found.names()
                         .forEach(danger -> candidates.objectToAll(new Refusal(Code.ARCHIVE_EXPIRES, danger))));
     }
 
-    private void add(Job.Source source, Home archive) {
+    /** One of the two folders is this job's, and belongs to {@code owner}. */
+    private void add(Job.Source source, Home archive, int owner) {
         MirroredFolders.of(source.path(), archive.path()).ifPresent(pair -> {
             pairs.add(pair);
+            look = look.isNeeded() ? look : SecondLook.at(candidates.session, owner);
             reach(pair.source(), source.settings().profile());
             reach(pair.archive(), archive.settings().profile());
         });

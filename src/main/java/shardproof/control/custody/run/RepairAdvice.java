@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -202,16 +203,19 @@ public final class RepairAdvice {
                     Maps.toMap(byShard.get().values(), owed -> requireNonNull(open.get(owed)));
             Set<String> unknown = new HashSet<>();
             atHomes = sharing(asked, archive, unknown).thenCompose(sharing -> {
-                List<Obligation> apart = asked.keySet().stream()
+                Set<Obligation> apart = asked.keySet().stream()
                         .filter(owed -> !sharing.contains(owed.home().folder()))
                         .filter(owed -> !(unknown.contains(owed.home().folder())
                                 && AdviceRule.isAlike(session.job, owed.terms())))
-                        .toList();
+                        .collect(ImmutableSet.toImmutableSet());
                 List<String> without =
                         Stream.concat(Stream.of(folder()), sharing.stream()).toList();
-                return owing.provedApart(session, apart, without)
+                return owing.provedApartIfSeen(session, apart, without)
                         .thenApply(proved -> Maps.toMap(asked.keySet(), owed -> {
-                            if (proved.contains(owed.id())) {
+                            if (proved.isEmpty() && apart.contains(owed)) {
+                                return Safety.UNSEEN;
+                            }
+                            if (proved.isPresent() && proved.get().contains(owed.id())) {
                                 return Safety.APART;
                             }
                             return sharing.contains(owed.home().folder()) ? Safety.SHARED : Safety.UNPROVED;
