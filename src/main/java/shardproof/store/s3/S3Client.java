@@ -168,6 +168,17 @@ final class S3Client implements AutoCloseable {
      * @param timeout how long the answer may take to begin
      */
     Response send(S3Request request, Duration timeout, @Nullable Sink sink) throws IOException {
+        return send(request, timeout, sink, true);
+    }
+
+    /** Repeats only a request that the store has turned away, as by throttling, since that can no longer land. */
+    void sendAtMostOnce(S3Request request) throws IOException {
+        send(request, policy.stall(), null, false);
+    }
+
+    /** @param mayLandTwice whether to repeat it after {@code ServiceUnavailable}, which leaves open what became of it */
+    private Response send(S3Request request, Duration timeout, @Nullable Sink sink, boolean mayLandTwice)
+            throws IOException {
         Bucket bucket = bucket(request.path());
         long beganNanos = System.nanoTime();
         Location redirected = null;
@@ -186,7 +197,7 @@ final class S3Client implements AutoCloseable {
             if (isThrottled(request, error) || (error.rejectsKeys() && ++renewals == 1 && credentials.renew(keys))) {
                 continue;
             }
-            if (error.isUnavailable() && bucket.breaker.isUp()) {
+            if (mayLandTwice && error.isUnavailable() && bucket.breaker.isUp()) {
                 bucket.pause(error, beganNanos);
             } else if (response.status() == 307 && ++redirects <= MOST_REDIRECTS) {
                 redirected = follow(request, response, location.url, otherRegion.orElse(location.region));

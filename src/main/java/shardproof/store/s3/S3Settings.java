@@ -169,12 +169,15 @@ public final class S3Settings {
      * fails to the next, such as from a pod's role to its machine's, and keep that other identity.
      */
     private Credentials.Source credentials(ProfileFile files, String region) {
-        String advice = "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE";
-        Optional<AwsCredentials> keys = variable("AWS_ACCESS_KEY_ID")
-                .flatMap(id -> variable("AWS_SECRET_ACCESS_KEY").map(secret -> keys(id, secret)));
-        if (namedProfile == null && keys.isPresent()) {
-            return new Credentials.Source(() -> StaticCredentialsProvider.create(keys.get()), false, advice);
+        Optional<String> id = variable("AWS_ACCESS_KEY_ID");
+        if (namedProfile == null && id.isPresent()) {
+            Optional<String> secret = variable("AWS_SECRET_ACCESS_KEY");
+            return new Credentials.Source(
+                    () -> StaticCredentialsProvider.create(keys(id.get(), secret.orElseThrow())),
+                    false,
+                    "AWS_ACCESS_KEY_ID is set, but AWS_SECRET_ACCESS_KEY is not");
         }
+        String advice = "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE";
         boolean profileHasHelper = property(files, "credential_process")
                 .or(() -> property(files, "role_arn"))
                 .isPresent();

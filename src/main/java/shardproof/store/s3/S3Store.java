@@ -221,10 +221,9 @@ public final class S3Store implements Store {
         }
     }
 
-    /** A request that the store has turned away, as by throttling, is sent again, since it can no longer land. */
     private void sendOnce(S3Request request) throws IOException {
         try {
-            client.send(request, null);
+            client.sendAtMostOnce(request);
         } catch (RetryableException e) {
             throw new IOException(request.path() + ": " + e.getMessage(), e);
         }

@@ -736,6 +736,18 @@ class AmazonTest {
         assertThat(store.read(file.path())).containsExactly(7);
     }
 
+    /** A proxy also gives this answer when it has lost touch with the server that is still working on the request. */
+    @Test
+    void norAfterServiceUnavailable() throws IOException {
+        serve(request -> request.isListing() || requests.size() > 1
+                ? bucket.answer(request)
+                : Answer.error(503, "ServiceUnavailable"));
+
+        assertThatThrownBy(() -> store.writeOnce(file.path(), MemorySegment.ofArray(new byte[] {7})))
+                .hasMessageContaining("ServiceUnavailable");
+        assertThat(requests).hasSize(1);
+    }
+
     @Test
     void aSingleDeletionIsNeverRepeated() throws IOException {
         failFirst(1, Answer.error(500, "InternalError"));

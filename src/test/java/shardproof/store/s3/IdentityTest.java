@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,6 +53,18 @@ class IdentityTest {
     })
     void aSourceThatFailsAtFirstIsWaitedFor(String variable, String setting, String identity, @TempDir Path folder)
             throws Exception {
+        assertThat(sign(variable, setting, folder)).contains("signs as " + identity);
+    }
+
+    @Test
+    void aKeyWithoutItsSecretDoesNotGiveWayToTheMachinesRole(@TempDir Path folder) throws Exception {
+        assertThat(sign("AWS_ACCESS_KEY_ID", "region = eu-west-1", folder))
+                .contains("AWS_SECRET_ACCESS_KEY")
+                .doesNotContain("signs as");
+    }
+
+    /** What a process prints that has this variable, and this setting in its profile. */
+    private String sign(String variable, String setting, Path folder) throws IOException {
         HttpServer mock = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         mock.createContext("/", this::answer);
         mock.start();
@@ -84,8 +97,7 @@ class IdentityTest {
         variables.put(variable, variable.endsWith("URI") ? url + "/pod" : token.toString());
         Process process = command.start();
         try {
-            assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
-                    .contains("signs as " + identity);
+            return new String(process.getInputStream().readAllBytes(), UTF_8);
         } finally {
             process.destroy();
             mock.stop(0);

@@ -122,7 +122,7 @@ final class Examination {
 
     Stream<String> warnings() {
         return Stream.ofNullable(untold)
-                .map(cause -> "The audit could not find out whether the archive will expire: " + cause);
+                .map(cause -> "The audit could not confirm that the archive will last: " + cause);
     }
 
     /** What the ledger learns if this is the job's own archive. An audit moves no home. */
