@@ -118,19 +118,21 @@ final class CustodyView {
                 .toList();
     }
 
-    /** An operator who has taken the database out of the job, and released the export alone, can compare it no more. */
     private @Nullable Alarm differingTable(int shard) {
         Trail.DifferingTable found = job.trails().of(shard).differingTable();
-        if (found == null || shard >= job.job().shardCount()) {
-            return null;
-        }
-        List<Release> releases = job.shard(shard).releases();
-        return releases.size() > found.releases() && releases.getLast().tables().isEmpty()
+        return found == null || shard >= job.job().shardCount() || isRetiredSince(shard, found.at())
                 ? null
                 : new Alarm(
                         found.finding().code(),
-                        "delete nothing from the table, which has passed no check since that of %s found: %s"
-                                .formatted(found.at(), found.finding().reason()));
+                        "delete nothing from %s, which has passed no check since that of %s found: %s"
+                                .formatted(found.table(), found.at(), found.finding().reason()));
+    }
+
+    /** No release may come to end the alarm of a shard that the operator has given up. */
+    private boolean isRetiredSince(int shard, String at) {
+        List<String> owed = custody.of(shard).stream().map(Obligation::id).toList();
+        return custody.open(shard).stream().noneMatch(open -> open.kind() == Obligation.Kind.RELEASE)
+                && hasActSince(at, Act.Type.RETIRE, owed);
     }
 
     /** The gate's refusal after an accepted loss, as far as the ledger can tell without a look at the source. */
@@ -191,11 +193,11 @@ final class CustodyView {
                 .toList();
         return custody.blank(shard) == null
                 && ((isVerifiedSince(shard, report) && VanishedSourceRule.hadRows(job.shard(shard)))
-                        || hasActSince(report, Act.Type.WITHDRAW, blanks));
+                        || hasActSince(report.at(), Act.Type.WITHDRAW, blanks));
     }
 
-    private boolean hasActSince(AuditReport report, Act.Type type, List<String> obligations) {
-        Instant ended = Instant.parse(report.at());
+    private boolean hasActSince(String at, Act.Type type, List<String> obligations) {
+        Instant ended = Instant.parse(at);
         return custody.acts().stream()
                 .anyMatch(act -> act.type() == type
                         && Instant.parse(act.at()).isAfter(ended)
@@ -214,7 +216,7 @@ final class CustodyView {
     /** An audit's advice may not fit what a later erasure or acceptance has left. */
     private Alarm alarmOf(Failure failure) {
         AuditReport.Finding finding = failure.finding();
-        boolean overtaken = hasActSince(failure.report(), Act.Type.ERASE, finding.unproved());
+        boolean overtaken = hasActSince(failure.report().at(), Act.Type.ERASE, finding.unproved());
         return new Alarm(
                 requireNonNullElse(finding.code(), Code.UNSPECIFIED),
                 "the shard has passed no audit since that of %s found it %s: %s"

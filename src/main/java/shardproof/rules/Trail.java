@@ -13,7 +13,7 @@ import shardproof.reconcile.Verdict;
  * @param mostFiles the most data files that a listing has shown under that path since the last VERIFIED
  * @param mismatched whether the shard has been MISMATCH since a release, and not VERIFIED since
  * @param verifiedAt the last listing at which the shard stood VERIFIED and in no doubt. It is kept once the job has had an audit.
- * @param differingTable set from a gate that found the export's table to differ until one finds it equal
+ * @param differingTable set from a gate that found the export's table to differ until a later one finds it equal, or releases the shard
  */
 public record Trail(
         @Nullable String sourcePath,
@@ -40,9 +40,9 @@ public record Trail(
     /**
      * What a gate has found against the table from which the source was exported.
      *
-     * @param releases how many releases the shard had then
+     * @param table the address of its server, and its name
      */
-    public record DifferingTable(String at, Refusal finding, int releases) {}
+    public record DifferingTable(String at, Refusal finding, String table) {}
 
     /** After a listing that showed {@code dataFiles}, of a shard that was as {@code before}. */
     public Trail listed(@Nullable String path, ShardState before, long dataFiles) {

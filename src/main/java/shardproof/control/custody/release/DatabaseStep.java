@@ -12,7 +12,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.certificate.ComparedTable;
 import shardproof.common.Code;
@@ -32,7 +34,6 @@ import shardproof.input.database.ServerPosition;
 import shardproof.input.database.TableContent;
 import shardproof.job.Job;
 import shardproof.job.SourceDatabase;
-import shardproof.ledger.JobState;
 import shardproof.ledger.VerdictCommand;
 import shardproof.reconcile.Digest;
 import shardproof.rules.DatabaseRule;
@@ -87,37 +88,53 @@ final class DatabaseStep {
             CompletableFuture<Void> reading = session.offLoop(() -> Licenses.of(candidates.before, shard, evidence))
                     .thenCompose(licensed -> request.certificateOnly()
                             ? survey(shard, database, licensed.ruleFor(certified(shard)))
-                            : recorded(shard, compare(shard, database, licensed)));
+                            : recorded(shard, database, compare(shard, database, licensed)));
             reads.put(shard, reading);
             return candidates.objectIfFailed(List.of(shard), reading);
         });
     }
 
     /** Raises or ends the alarm of an export's table. A table that is itself the source voids its verdict instead. */
-    private CompletableFuture<Void> recorded(int shard, CompletableFuture<Void> comparison) {
+    private CompletableFuture<Void> recorded(int shard, SourceDatabase database, CompletableFuture<Void> comparison) {
         return isSource(shard)
                 ? comparison
                 : comparison
                         .handle((passed, failure) ->
                                 Optional.ofNullable(failure).map(TableRead::refusalOf))
-                        .thenCompose(refusal -> record(shard, refusal.orElse(null)))
+                        .thenCompose(refusal -> record(shard, database.path(), refusal.orElse(null)))
                         .thenCompose(done -> comparison);
     }
 
-    private CompletableFuture<Void> record(int shard, @Nullable Refusal refusal) {
-        JobState now = session.state();
-        boolean news = refusal == null
-                ? now.trails().of(shard).differingTable() != null
-                : DIFFERENCES.contains(refusal.code());
-        if (!news) {
-            return Futures.done();
+    private CompletableFuture<Void> record(int shard, String table, @Nullable Refusal refusal) {
+        if (refusal == null) {
+            return endAlarm(shard, found -> found.table().equals(table));
         }
-        Trail.DifferingTable found = refusal == null
-                ? null
-                : new Trail.DifferingTable(
-                        session.environment.stamp(candidates.caller).at(),
-                        refusal,
-                        now.shard(shard).releases().size());
+        String now = session.environment.stamp(candidates.caller).at();
+        return DIFFERENCES.contains(refusal.code())
+                ? noteAlarm(shard, new Trail.DifferingTable(now, refusal, table))
+                : Futures.done();
+    }
+
+    /** A release says anew which table may be deleted, if any. That is the way out once the table has moved, or is gone. */
+    CompletableFuture<Reply.Checked> endAlarms(Reply.Checked checked) {
+        List<Integer> released = checked.outcomes().stream()
+                .filter(outcome -> request.release() && outcome.refusal() == null)
+                .map(Reply.Outcome::shard)
+                .toList();
+        return Futures.each(released, shard -> endAlarm(shard, _ -> true)).thenApply(ended -> checked);
+    }
+
+    /** A finding that came while this gate ran stays, since the gate may have read those rows before they changed. */
+    private CompletableFuture<Void> endAlarm(int shard, Predicate<Trail.DifferingTable> isAnswered) {
+        Trail.DifferingTable found = session.state().trails().of(shard).differingTable();
+        return found != null
+                        && found.equals(candidates.before.trails().of(shard).differingTable())
+                        && isAnswered.test(found)
+                ? noteAlarm(shard, null)
+                : Futures.done();
+    }
+
+    private CompletableFuture<Void> noteAlarm(int shard, Trail.@Nullable DifferingTable found) {
         return session.commit(new VerdictCommand.NoteTable(session.job.name(), shard, found));
     }
 

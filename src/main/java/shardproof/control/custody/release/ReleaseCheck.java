@@ -118,6 +118,7 @@ public final class ReleaseCheck {
                         .thenCompose(done -> custody.record(listing, this::grantable)))
                 .thenCompose(done -> databases.forgetSlices())
                 .thenCompose(done -> outcomes())
+                .thenCompose(databases::endAlarms)
                 .exceptionallyCompose(failure -> {
                     if (TaskFailedException.of(failure) instanceof Result.Lost && attempt < MAX_ATTEMPTS) {
                         return again();
