@@ -36,9 +36,13 @@ import shardproof.row.Values;
         description = {
             "Show, for one offending key, where its rows lie and which columns differ.",
             "It reads those files with your own access to the stores, and asks for verify if one has changed since the verdict.",
-            "For a key that a capped list leaves out, it searches the files of the key's shard."
+            "For a key that a capped list leaves out, it searches the files of the key's shard, if those are at most 2,000 and 4 GiB."
         })
 final class ExplainCommand extends JobCommand {
+    private static final String ONLY_IN_SOURCE =
+            " Before you copy it back, make sure that it was not erased on purpose, and that the archive has no copy outside the job's range. Keep such a copy, which another job may have released.";
+    private static final String ONLY_IN_ARCHIVE = " It may be the only copy of a row, so keep it until you know.";
+
     @Parameters(
             index = "1..*",
             arity = "1..*",
@@ -74,9 +78,10 @@ final class ExplainCommand extends JobCommand {
             }
             if (searches.isEmpty() && !capped.isEmpty()) {
                 Integer home = scope.given() ? null : shardOf(file, key);
+                var budget = new KeySearch.Budget();
                 for (ShardStatus shard : capped) {
                     if (home == null || home == shard.shard()) {
-                        searches.add(KeySearch.ofUnlisted(job, shard, key, evidence));
+                        searches.add(KeySearch.ofUnlisted(job, shard, key, evidence, budget));
                     }
                 }
             }
@@ -117,7 +122,7 @@ final class ExplainCommand extends JobCommand {
         }
         say(shard
                 + (offender == null
-                        ? "the verdict does not list this key. Its files hold these copies."
+                        ? "the verdict does not list this key. Its files hold these copies." + cautionFor(found)
                         : offender.kind().label() + ". " + meaning(offender.kind())));
         if (offender != null && offender.archiveCopy() != null) {
             say("At the verdict: " + StatusReport.detail(offender) + ".");
@@ -145,14 +150,24 @@ final class ExplainCommand extends JobCommand {
         return key;
     }
 
+    /** An unlisted key has no kind, but one that lies on one side needs the same care as a missing or an extra key. */
+    private static String cautionFor(RowCopy.Found found) {
+        if (found.shown().stream().allMatch(copy -> copy.side().equals("archive"))) {
+            return " None is in the source." + ONLY_IN_ARCHIVE;
+        }
+        return found.shown().stream().allMatch(copy -> copy.side().equals("source"))
+                ? " None is in the archive." + ONLY_IN_SOURCE
+                : "";
+    }
+
     private static String meaning(Offender.Kind kind) {
         return switch (kind) {
             case MISPLACED -> "At the verdict, a row lay in another folder than its own columns say.";
             case DUPLICATE -> "At the verdict, the key occurred more than once on one side.";
             case MISSING ->
-                "At the verdict, the key was in the source and not in the archive. Before you copy it back, make sure that it was not erased on purpose, and that the archive has no copy outside the job's range. Keep such a copy, which another job may have released.";
+                "At the verdict, the key was in the source and not in the archive." + ONLY_IN_SOURCE;
             case EXTRA ->
-                "At the verdict, the key was only in the archive. It may be the only copy of a row, so keep it until you know.";
+                "At the verdict, the key was only in the archive." + ONLY_IN_ARCHIVE;
             case ALTERED -> "At the verdict, the key was on both sides, with different content.";
         };
     }

@@ -13,6 +13,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.ShardStatus;
+import shardproof.cli.output.Text;
+import shardproof.common.BadInputException;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Layout;
@@ -21,6 +23,7 @@ import shardproof.manifest.Manifest;
 import shardproof.reconcile.Offender;
 import shardproof.row.Values;
 import shardproof.store.StoredFile;
+import shardproof.store.Stores;
 
 /**
  * Which files {@code explain} reads for one key of a MISMATCH shard.
@@ -37,6 +40,30 @@ record KeySearch(
         Map<String, StoredFile> compared,
         boolean coversEveryFile) {
 
+    /** Bounds one command's search for an unlisted key, since the client reads each file whole, and one after the other. */
+    static final class Budget {
+        private static final int MAX_FILES = 2_000;
+        private static final int MAX_GIB = 4;
+
+        private int files;
+        private long bytes;
+
+        /** A table's slices cost nothing, since the key is looked up in its index. */
+        void spend(StoredFile file) {
+            if (Stores.isDatabase(file.path())) {
+                return;
+            }
+            files++;
+            bytes += file.size();
+            if (files > MAX_FILES || bytes > (long) MAX_GIB << 30) {
+                throw new BadInputException(
+                        ("the capped list leaves this key out, and a search would read more than %s files or %d GiB."
+                                        + " Keep its copies until a verdict lists it: raise offenderCap, or repair the listed keys, and run verify")
+                                .formatted(Text.count(MAX_FILES), MAX_GIB));
+            }
+        }
+    }
+
     static KeySearch ofListed(ShardStatus shard, Offender offender, Manifest.Nodes evidence) throws IOException {
         Set<String> paths = ImmutableSet.copyOf(Iterables.concat(offender.sourceFiles(), offender.archiveFiles()));
         Map<String, StoredFile> compared = new LinkedHashMap<>();
@@ -46,13 +73,14 @@ record KeySearch(
     }
 
     /** Leaves out the archive's files of other shards, and those whose folders name another value of the key. */
-    static KeySearch ofUnlisted(Job job, ShardStatus shard, Map<String, String> key, Manifest.Nodes evidence)
+    static KeySearch ofUnlisted(Job job, ShardStatus shard, Map<String, String> key, Manifest.Nodes evidence, Budget budget)
             throws IOException {
         var layout = new Layout(job);
         Map<String, StoredFile> compared = new LinkedHashMap<>();
         var leftOut = new AtomicBoolean();
         Consumer<FileEntry> add = entry -> {
             if (entry.rows() > 0) {
+                budget.spend(entry.file());
                 compared.put(entry.path(), entry.file());
             }
         };

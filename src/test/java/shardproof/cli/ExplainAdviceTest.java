@@ -89,6 +89,36 @@ class ExplainAdviceTest {
         site.run("explain", site.job(), "id=4").expect(2);
     }
 
+    @Test
+    void aKeyPastTheCapThatLiesOnOneSideGetsTheSameCautionAsAListedOne() throws IOException, SQLException {
+        site.write("src/shard=0/a.parquet", "SELECT range::int AS id, 'old' AS body FROM range(0, 3)");
+        site.write("arc/a.parquet", "SELECT range::int AS id, 'old' AS body FROM range(2, 5)");
+        site.describe("body: string", "path: 'src/shard={shard}/'", "path: arc/", "offenderCap: 1");
+        assertThat(site.outcome()).isEqualTo("MISMATCH");
+
+        for (int id : new int[] {0, 1, 3, 4}) {
+            assertThat(site.run("explain", site.job(), "id=" + id).expect(0).out())
+                    .contains(id < 2 ? "not erased on purpose" : "may be the only copy");
+        }
+    }
+
+    @Test
+    void aShardThatIsTooLargeToSearchIsRefusedBeforeAnyFileIsRead() throws IOException, SQLException {
+        String rows = "SELECT range::int AS id, 'old' AS body FROM range(2)";
+        site.write("src/shard=0/a.parquet", rows);
+        site.write("arc/a.parquet", rows);
+        for (int retry = 0; retry < 2_000; retry++) {
+            Files.copy(site.root().resolve("arc/a.parquet"), site.root().resolve("arc/retry-" + retry + ".parquet"));
+        }
+        site.describe("body: string", "path: 'src/shard={shard}/'", "path: arc/", "offenderCap: 1");
+        assertThat(site.outcome()).isEqualTo("MISMATCH");
+        assertThat(site.run("explain", site.job(), "id=0").expect(0).out()).contains("duplicate");
+
+        Files.delete(site.root().resolve("src/shard=0/a.parquet"));
+
+        assertThat(site.run("explain", site.job(), "id=1").expect(2).err()).contains("more than 2,000 files");
+    }
+
     private String explainAfterANewExport() throws IOException, SQLException {
         Files.delete(site.root().resolve("src/shard=0/a.parquet"));
         site.write("src/shard=0/b.parquet", "SELECT 1 AS id, 'new' AS body");
