@@ -11,7 +11,10 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,13 +63,32 @@ class DamagedBundleTest {
     }
 
     @Test
+    void oneFlippedBitInTheZipOfAnySealedObjectFails() throws IOException {
+        byte[] sound = Files.readAllBytes(bundle);
+        List<? extends ZipEntry> sealed;
+        try (var zip = new ZipFile(bundle.toFile())) {
+            sealed = zip.stream()
+                    .filter(entry -> entry.getName().startsWith("sealed/") && !entry.isDirectory())
+                    .toList();
+        }
+        assertThat(sealed).isNotEmpty();
+
+        for (ZipEntry entry : sealed) {
+            byte[] zip = sound.clone();
+            zip[contentOf(entry.getName(), zip) + (int) entry.getCompressedSize() / 2] ^= 16;
+            Files.write(bundle, zip);
+
+            assertThat(inspect(bundle).expect(1).err()).contains(entry.getName());
+        }
+        site.run("restore", "--bundle", bundle, "--passphrase-file", words).expect(2);
+    }
+
+    @Test
     void aCertificateThatCannotBeInflatedFails() throws IOException {
         String name = "shard-0.certificate.json";
         byte[] zip = Files.readAllBytes(bundle);
-        int nameAt = Bytes.indexOf(zip, ascii(name));
-        int extraBytes = ByteBuffer.wrap(zip).order(ByteOrder.LITTLE_ENDIAN).getShort(nameAt - Short.BYTES);
         // No deflated block has this type.
-        zip[nameAt + name.length() + extraBytes] |= 0b110;
+        zip[contentOf(name, zip)] |= 0b110;
         Files.write(bundle, zip);
 
         assertThat(inspect(bundle).expect(1).err()).contains(name);
@@ -84,6 +106,12 @@ class DamagedBundleTest {
 
     private Result inspect(Path evidence) {
         return Result.run("inspect-evidence", evidence, "--key", key);
+    }
+
+    private static int contentOf(String name, byte[] zip) {
+        int nameAt = Bytes.indexOf(zip, ascii(name));
+        int extraBytes = ByteBuffer.wrap(zip).order(ByteOrder.LITTLE_ENDIAN).getShort(nameAt - Short.BYTES);
+        return nameAt + name.length() + extraBytes;
     }
 
     private static byte[] ascii(String text) {
