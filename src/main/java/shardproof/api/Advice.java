@@ -89,6 +89,11 @@ public record Advice(
                 && shard.alarms() == null
                 && !shard.lacksReleasedRows();
         List<Rule> rules = new ArrayList<>(RULES);
+        rules.add(new Rule(
+                Level.WARNING,
+                "An archive file could not be read again",
+                "Delete nothing until verify has read the archive again.",
+                shard -> inDoubt && shard.verdict() == Verdict.VERIFIED));
         rules.add(new Rule(Level.NOTE, "Released", "Delete only the source files that release prints.", passes));
         rules.add(new Rule(Level.NOTE, "Not cleared", "Delete nothing until release has passed.", passes.negate()));
         List<Advice> all = new ArrayList<>();

@@ -164,10 +164,8 @@ final class ExplainCommand extends JobCommand {
         return switch (kind) {
             case MISPLACED -> "At the verdict, a row lay in another folder than its own columns say.";
             case DUPLICATE -> "At the verdict, the key occurred more than once on one side.";
-            case MISSING ->
-                "At the verdict, the key was in the source and not in the archive." + ONLY_IN_SOURCE;
-            case EXTRA ->
-                "At the verdict, the key was only in the archive." + ONLY_IN_ARCHIVE;
+            case MISSING -> "At the verdict, the key was in the source and not in the archive." + ONLY_IN_SOURCE;
+            case EXTRA -> "At the verdict, the key was only in the archive." + ONLY_IN_ARCHIVE;
             case ALTERED -> "At the verdict, the key was on both sides, with different content.";
         };
     }

@@ -73,7 +73,8 @@ record KeySearch(
     }
 
     /** Leaves out the archive's files of other shards, and those whose folders name another value of the key. */
-    static KeySearch ofUnlisted(Job job, ShardStatus shard, Map<String, String> key, Manifest.Nodes evidence, Budget budget)
+    static KeySearch ofUnlisted(
+            Job job, ShardStatus shard, Map<String, String> key, Manifest.Nodes evidence, Budget budget)
             throws IOException {
         var layout = new Layout(job);
         Map<String, StoredFile> compared = new LinkedHashMap<>();

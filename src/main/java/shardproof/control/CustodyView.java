@@ -125,7 +125,10 @@ final class CustodyView {
                 : new Alarm(
                         found.finding().code(),
                         "delete nothing from %s, which has passed no check since that of %s found: %s"
-                                .formatted(found.table(), found.at(), found.finding().reason()));
+                                .formatted(
+                                        found.table(),
+                                        found.at(),
+                                        found.finding().reason()));
     }
 
     /** No release may come to end the alarm of a shard that the operator has given up. */

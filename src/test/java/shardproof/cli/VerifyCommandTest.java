@@ -47,6 +47,7 @@ class VerifyCommandTest {
         assertThat(site.onJob("status").expect(3).out().lines().toList().getLast())
                 .startsWith("NO CERTIFICATE PASSES")
                 .endsWith("a.parquet: connection reset");
+        assertThat(site.onJob("status").out()).contains("Delete nothing until verify has read the archive again");
         assertThat(site.onJob("status", "--json").json().get("doubt").asString())
                 .contains("connection reset");
         assertThat(site.onJob("verify", "--json").expect(0).json().has("doubt")).isFalse();

@@ -36,7 +36,7 @@ class AlarmsTest extends OnErasures {
         passes();
 
         assertThat(alarms()).containsExactly("0 " + site.release(0, null).code());
-        assertThat(text()).contains("STOP DELETING", "use no saved list", "Keep those of each shard that has an alarm");
+        assertThat(text()).contains("STOP DELETING", "use no saved list", "shard 0. Stop deleting the source");
 
         switch (end) {
             case "restored" -> {

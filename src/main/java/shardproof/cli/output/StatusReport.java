@@ -229,10 +229,7 @@ public record StatusReport(Job job, JobStatus status) {
                             ? "at least "
                             : "")
                     + Text.count(filesLeft.stream().mapToLong(Long::longValue).sum())
-                    + (job.range() == null
-                            ? "."
-                            : ". Files with rows outside the range are not counted, and must stay.")
-                    + (alarms.isEmpty() ? "" : " Keep those of each shard that has an alarm."));
+                    + (job.range() == null ? "." : ". Files with rows outside the range are not counted."));
         }
         lines.add(
                 status.comparedAt() == null

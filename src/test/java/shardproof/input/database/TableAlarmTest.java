@@ -36,7 +36,8 @@ class TableAlarmTest extends OnNotes {
     void norDoesASlowCheckThatReadTheRowsBeforeTheyChanged() throws Exception {
         describeSource(EXPORT + ", rowsPerSecond: 50");
         certify();
-        var claims = List.of(new Request.Claim(0, Files.readString(script.resolveSibling("shard-0.certificate.json")), null));
+        var claims = List.of(
+                new Request.Claim(0, Files.readString(script.resolveSibling("shard-0.certificate.json")), null));
         var check = new Request.Check(JobFile.load(jobFile).job(), claims, false, false);
         try (LocalService service = LocalService.open(root.resolve("state"))) {
             var slow = inBackground(() -> service.call(check));
@@ -84,7 +85,8 @@ class TableAlarmTest extends OnNotes {
     }
 
     private Path edited(String from, String to) throws Exception {
-        return Files.writeString(root.resolve("edited.yaml"), Files.readString(jobFile).replace(from, to));
+        return Files.writeString(
+                root.resolve("edited.yaml"), Files.readString(jobFile).replace(from, to));
     }
 
     private Result check(Path job) {
