@@ -14,7 +14,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.JobStatus;
 import shardproof.api.Reply;
 import shardproof.api.Request;
+import shardproof.api.ShardStatus;
 import shardproof.common.Code;
+import shardproof.rules.custody.Act;
 
 /** Two jobs on the same files, of which one releases a source that the other has only verified. */
 class TwinAuditTest extends OnSite {
@@ -46,6 +48,43 @@ class TwinAuditTest extends OnSite {
         site.delete(Site.source(1));
         site.delete(Site.archive(1));
         releaseAs(Site.JOB);
+
+        assertUnaccounted();
+    }
+
+    /** The late file may have gone under a release that the ledger has lost. */
+    @ParameterizedTest
+    @ValueSource(strings = {"twin", "newcomer"})
+    void norForAFileThatWasListedAfterIt(String name) throws IOException {
+        String job = Site.JOB.replace("name: notes", "name: " + name);
+        releaseAs(Site.JOB);
+        site.write(Site.source(7), Row.all(7));
+        site.verifyAs(job);
+        site.certificate(0);
+        site.delete("source/shard=1");
+
+        assertThat(audit(job).shards()).extracting(ShardStatus::code).containsExactly(null, Code.UNACCOUNTED);
+    }
+
+    @Test
+    void itAlsoAccountsForASourceThatWasOnlyListed() throws IOException {
+        String job = Site.JOB.replace("name: notes", "name: newcomer");
+        site.delete(Site.archive(1));
+        site.verifyAs(job);
+        site.certificate(0);
+        site.writeBoth(1, Row.all(1));
+        releaseAs(Site.JOB);
+        site.delete("source/shard=1");
+
+        assertThat(verdicts(audit(job))).containsExactly(VERIFIED);
+    }
+
+    /** No audit tests its rows any more, and this job may have had a release of its own. */
+    @Test
+    void norDoesARetiredRelease() throws IOException {
+        releaseAs(Site.JOB);
+        site.delete("source/shard=1");
+        new Auditor(site).end(Act.Type.RETIRE, 1, "proved");
 
         assertUnaccounted();
     }

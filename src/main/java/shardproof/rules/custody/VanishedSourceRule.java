@@ -71,7 +71,7 @@ public final class VanishedSourceRule {
 
     /**
      * Whether another job's release of the same shard is of this job's source, and holds the same archive to the same rows.
-     * It accounts for the source if it also has every file that was VERIFIED here.
+     * It accounts for the source if it also has every file that was VERIFIED here, and {@link #hasAsManyFiles}.
      */
     public static boolean isOfSameSource(Job own, int shard, Job other, Release release) {
         String path = own.sources().get(shard).path();
@@ -80,6 +80,18 @@ public final class VanishedSourceRule {
                 && own.archivePath().equals(other.archivePath())
                 && Objects.equals(own.range(), other.range())
                 && Bindings.ofPlacing(own).equals(Bindings.ofPlacing(other));
+    }
+
+    /**
+     * Whether one of these releases has as many files as any listing has shown here. A further file came after them, and
+     * may have gone under a release that the ledger has lost.
+     */
+    public static boolean hasAsManyFiles(List<Release> releases, long mostFiles) {
+        return releases.stream()
+                .anyMatch(release -> mostFiles
+                        <= release.source().pages().stream()
+                                .mapToLong(page -> page.span().files())
+                                .sum());
     }
 
     /** For a source that {@link #mustBeSeen}; null if it is in place. */

@@ -114,8 +114,10 @@ public record VanishedSources(JobState kept) {
                         .filter(release -> VanishedSourceRule.isOfSameSource(kept.job(), shard, other.job(), release)))
                 .toList();
         String verified = source.manifest();
-        if (verified == null) {
-            return completedFuture(!releases.isEmpty());
+        boolean enough = VanishedSourceRule.hasAsManyFiles(
+                releases, kept.trails().of(shard).mostFiles(kept.shard(shard)));
+        if (verified == null || !enough) {
+            return completedFuture(enough);
         }
         return Futures.each(releases, release -> {
                     var diff = ManifestTask.Diff.ofNodes(
