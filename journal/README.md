@@ -11,6 +11,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [The gate](the-gate.md) is **replaced in part** by [no-guess-at-the-gate.md](no-guess-at-the-gate.md).
 - [Top-ups, and picking rows by their keys](top-ups.md)
 - [A report claims only what it compared](reports-claim-what-they-compared.md)
+- [Three reports from a record under faults](three-reports-from-a-record.md)
 - [Advice for an archive that may be a copy](advice-in-copies.md)
 - [How far an act or a cover reaches](reach-of-acts.md)
 - [What a lost manifest does not show](what-a-loss-does-not-show.md)

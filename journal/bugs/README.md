@@ -376,6 +376,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A bad read by another table's gate put no archive in doubt](other-gates-read-casts-no-doubt.md)
 - [Another job's verdict voided a MISMATCH](other-job-voids-a-mismatch.md)
 - [Rot that looked like a mistake in a job file stopped no other job](other-jobs-failed-read-is-ignored.md)
+- [Another job's release hid the loss of a later file](other-jobs-release-hides-late-file.md)
 - [Another job's release kept a restore from following a move](other-release-hides-070-move.md)
 - [Another shard's unfinished batch contradicted a release](other-shards-batch-refuses-release.md)
 - [An erasure without its values failed sound archives, or closed early](overtaken-erasure-without-values.md)
