@@ -39,6 +39,8 @@ class KeptStatesTest {
     @BeforeEach
     void unpack() throws IOException {
         unpack("launcher-format-" + format + ".zip", root);
+        // The witnesses stayed on the machine that wrote the state, and the manual has the operator give them up.
+        Files.deleteIfExists(root.resolve("state/ledger/witnesses"));
     }
 
     static void unpack(String resource, Path root) throws IOException {
