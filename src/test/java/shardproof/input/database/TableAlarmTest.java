@@ -45,6 +45,8 @@ class TableAlarmTest extends OnNotes {
             admin.execute("INSERT INTO notes VALUES (1, 'late')");
 
             assertThat(service.call(check).outcomes().getFirst().refusal()).isNotNull();
+            // The table still differs, but has its former count, which the slow check takes again at its end.
+            admin.execute("DELETE FROM notes WHERE id = 0");
             var _ = slow.get();
         }
 
