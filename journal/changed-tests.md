@@ -146,3 +146,13 @@ as `extra`, and said to keep it. The model demanded a refusal for any `extra` ke
 The promise is that a released key is never listed as `extra`, and the rule on advice lets a list stand if the release is proved in the source.
 So the model was wrong: it used the files' bytes as a stand-in for their rows. It now allows such a list only if the source still holds
 every released row, and then also demands that the reason says to keep the rows. Refusing in the product instead would have hidden a true key for no gain.
+
+## Tests that changed with the one list of advice, read by a second model
+
+Session 1. `StatusPageTest` and `StatusPageOnClusterTest` match the service's sentences in place of the page's, for the same shards. The page no longer counts the misplaced rows without a copy, and the test still requires exactly one marked key.
+`StoredClusterTest` leaves out only the new field, which the kept answer cannot have. `BundledSlicesTest` asserts more than it did as a known bug.
+
+`DamagedBundleTest` had become weaker, since it damaged every sealed object at once. It now also flips one bit in the ZIP file for each of them in turn, which is how the bug was first shown.
+`AlarmsTest` matches the service's "Stop deleting the source", since the command line's own sentence is gone.
+
+Five tests of the advice, the banner and `explain` had never been seen to fail. Each did once its fix was undone by hand.

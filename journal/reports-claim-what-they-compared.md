@@ -30,7 +30,7 @@ Only jobs that have had an audit pay for that, with one timestamp a shard.
 
 The gate told only its caller that a table differs from its export. It now records the finding, and a later passed comparison ends it. Voiding the verdict was rejected, since the export
 still equals the archive, and `verify` would pass it again at once. An outage or an unsupported server compares nothing, so it neither raises nor ends the alarm.
-The design had no way out for a database that is gone for good, so a new release of the export alone also ends it.
+The design had no way out for a database that is gone for good, so a new release of the export alone also ends it. A tester then [mended both endings](bugs/table-alarm-ends-wrongly.md).
 
 ## An audit of nothing
 
@@ -43,7 +43,7 @@ It holds each file to the version in the verdict's manifest, and asks for `verif
 A repair by a new file changes no named file, so the findings are worded in the past tense. A database's table is still read as it is now.
 
 For a key past the cap, the find proposed adding files and equality to `offenders --all`. That would still leave `explain` refusing such keys. It now searches the shard's files itself, leaving out
-other shards' files and folders that name another value of the key. It names no kind, and says so if it left files out. **This reads the shard's whole source on the client,** which was not timed at scale. The key indexes could narrow it, but need the hash key.
+other shards' files and folders that name another value of the key. It names no kind, and says so if it left files out. **This reads the shard's whole source on the client,** which was not timed at scale. The key indexes could narrow it, but need the hash key. It [now has a bound](bugs/explain-searches-without-bound.md).
 
 ## Bundles
 
@@ -56,3 +56,6 @@ Sealing only a table's slices would have left tallies, earlier shard maps and li
 | **Seal each under a key derived from the hash key** | Chosen. The hash key is already sealed, so the export needs no new field. A file's name ends in its own SHA-256, so damage still shows without the passphrase. |
 
 What remains open to view: where a table is itself the source, its manifest has each slice's unkeyed SHA-256, which can confirm a guess at a slice of very few rows. Certificates commit to those manifests, so they cannot change.
+
+A tester (a model) judged that by reading. A slice's checksum is the SHA-256 of its rows' sorted SHA-256s, so a guess must have every column of every row right at once. That is feasible for a slice of one or two rows
+without free text or random ids, and for no other. The SHA-256 of a tiny Parquet file shows as much, and the guarded script computes the checksum in the database, which must not get the hash key. So the manual names it as a limit.

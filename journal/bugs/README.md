@@ -32,6 +32,8 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [`explain` counted a row outside the range among the copies of a key](explain-lists-copy-outside-range.md)
 - [`explain` did not say to keep an altered row](explain-omits-keep.md)
 - [`explain` called copies equal after reading some of them](explain-says-copies-equal.md)
+- [`explain` would read a shard of any size on the client](explain-searches-without-bound.md)
+- [`explain` states a repaired fault as present](explain-states-repaired-fault.md)
 - [An export overwrote the only record of a forgotten release](export-overwrites-forgotten-release.md)
 - [A `verify --release` that failed kept an earlier list of files to delete](failed-verify-keeps-earlier-list.md)
 - [A row outside the range hid in a folder inside it](folder-moves-rows-into-range.md)
@@ -591,6 +593,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A SQL_ASCII database was refused if a bound was not ASCII](sql-ascii-refuses-bounds.md)
 - [A SQL_ASCII database was refused if a name was not ASCII](sql-ascii-refuses-names.md)
 - [A released table passed under a job that read it otherwise](stricter-job-is-not-compared.md)
+- [A table's alarm ended on another table's pass, or never](table-alarm-ends-wrongly.md)
 - [An unreadable table stopped other shards' releases](unreadable-table-stops-other-releases.md)
 - [After a wipe, a compaction blocks a table's top-up](wipe-and-compaction-block-table-top-up.md)
 - [An xml value's declaration was not compared](xml-prolog-is-not-compared.md)
@@ -800,6 +803,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A folder that is named by a UUID stayed hidden on MinIO](minio-uuid-folder-hidden.md)
 - [Five of Amazon's ten checksums were ignored](newer-checksums-ignored.md)
 - [The limit of ten minutes came late, and could end a healthy read](outage-limit-ends-late-or-early.md) (**left open**)
+- [A pod signed as its machine](pod-signs-as-its-machine.md)
 - [A profile's role was asked of the process's endpoint](profile-role-asks-other-endpoint.md)
 - [Behind nginx, SeaweedFS got none of its precautions](proxied-seaweedfs.md) (**left open**)
 - [`bytesFetched` left out repeated reads](repeated-reads-uncounted.md)
@@ -850,6 +854,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 
 - [A worker whose S3 endpoint went empty after its admission voided verdicts](admitted-worker-goes-blind.md)
 - [Advised acts could not be run as printed](advice-cannot-be-run.md)
+- [Three answers of stores that were misread](answers-of-outside-stores.md)
 - [An audit advises deleting a released top-up (open)](audit-advises-deleting-released-top-up.md)
 - [A failed audit also named a sound tenant (open, seen once)](audit-names-tenant-of-open-erasure.md)
 - [A damaged export was taken for a damaged archive](bad-export-taken-for-bad-archive.md)
@@ -860,13 +865,13 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A rotten archive counted as whole for a source that was deleted on a check](chain-ignores-refused-archive-file.md)
 - [The chain rule missed a column's folder in another letter case](chain-misses-lowercased-folder.md)
 - [A release of 0.3.0 without terms protected no column](chain-on-old-release.md)
+- [Two Delta tables passed that delta-rs cannot open](delta-bounds-that-delta-rs-cannot-parse.md)
 - [One worker without rights refused every shard](denied-worker-refuses-every-shard.md)
 - [A short lack of file descriptors ended a control node's API for good](descriptor-shortage-ends-api.md)
 - [A worker that was set aside released a source whose real archive was empty](empty-archive-outage-frees-worker.md)
 - [An outage that had ended failed a later check](ended-outage-fails-check.md)
 - [A worker that a check set aside had already answered for the archive's expiry](expiry-asked-before-views.md)
 - [`explain` did not find an escaped key in its table](explain-misses-escaped-key.md)
-- [`explain` states a repaired fault as present (open)](explain-states-repaired-fault.md)
 - [A look that failed on every node cleared a worker on an older copy](failed-look-clears-stale-worker.md)
 - [A worker whose endpoint led to two copies had a shard released](flapping-worker-releases.md)
 - [A leader that saw the source but could not reach the archive stalled a lone worker](half-walled-leader-stalls.md)
