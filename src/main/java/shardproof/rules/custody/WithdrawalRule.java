@@ -89,13 +89,18 @@ public record WithdrawalRule(List<Custody> custodies) {
         }
         Custody after = custody.withdrawing(erasure);
         return custody.open().stream()
-                .filter(owed -> (new SurplusRule(custody).hasUncomparedRows(owed)
-                                && OpenErasures.of(custody).precedes(owed, erasure))
+                .filter(owed -> hasRowsHiddenBy(custody, owed, erasure)
                         || custody.open(owed.shard()).stream()
                                 .anyMatch(earlier -> holds(custody, owed, earlier) && !holds(after, owed, earlier)));
     }
 
-    private static boolean holds(Custody custody, Obligation later, Obligation earlier) {
+    /** An erasure that came after such an obligation knows what it has taken from it. */
+private static boolean hasRowsHiddenBy(Custody custody, Obligation owed, String erasure) {
+ return new SurplusRule(custody).hasUncomparedRows(owed) && ProofRule.ownLine(custody, owed).stream().map(Remainder::of)
+   .anyMatch(left -> left.erasures().contains(erasure) && !left.taken().containsKey(erasure));
+}
+
+private static boolean holds(Custody custody, Obligation later, Obligation earlier) {
         return custody.lineage(earlier).stream().anyMatch(later::hasRowsOf);
     }
 
