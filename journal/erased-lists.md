@@ -53,6 +53,16 @@ Narrowing the list to one file's rows lost too: `--before` lists whole files.
 The first draft kept each closed list in the ledger, which `DailyErasuresTest` forbids. Eight closed lists now become one index, in which sections of one shape merge, so a thousand daily erasures cost one hash for each row.
 A revision number tells a restore which side has folded, accepted or retired a list.
 
+One run of each, side by side on a busy machine, listed all 2 million rows of an archive with a heap of 256 MB:
+
+| | 0.8.0 | Lists |
+|---|---|---|
+| `erase`, in CPU seconds | 13 | 20 |
+| Its repeat, which applies the open erasure several times | 13 | 46 |
+| Evidence | 0.3 MB | 32 MB |
+
+Each pass computes an HMAC for a row up to twice, and nothing has been tuned.
+
 **Limits.** Where every file mixes all shards, each task fetches the whole list. Statistics no longer skip row groups, but folders and scanned shards still skip files. Jobs that share an erasure share its list,
 so a row of one table can match the same key and selected values in another. The objects of a withdrawn or retired list are not removed.
 
@@ -72,3 +82,8 @@ A file server that hides just the listed rows gives the same answers as their de
 
 The exact oracle of the random operator became stricter in four ways. It forbids every listed row in any shard, where it had forbidden only owed ones, and in an unreleased shard only an exact return. It holds `verify` to that too.
 It requires each erasure to close, and to pass half done after a restore. And it no longer excuses a failed audit after an overtaken withdrawal.
+
+It played 900 sequences, and none passed a loss or an erased row. Five refused a sound shard. Four of those fail in 0.8.0 too. The fifth is new, and is an expected failure: a late row that is accepted during a half-done
+erasure, and then compacted, blocks the next top-up. Its cause is not traced.
+
+The careless operator's 1,600 sequences lost no row, but found that the first form of rule 4 also refused an erasure that came after such a top-up.
