@@ -40,6 +40,7 @@ import shardproof.reconcile.Offender;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Obligation.Kind;
+import shardproof.task.StoredSelector;
 
 /**
  * An operator who is careless with job files, exports and backups, and does whatever the service advises. Every answer
@@ -221,7 +222,27 @@ final class RandomOperator {
         model.looked(job);
         boolean early = status(job, List.of()).notedRun() >= run;
         lastVerified.put(job.name(), new Verified(job, early ? -1 : files.changes()));
-        return early ? List.of() : offenders(shards);
+        List<ShardStatus> found = early ? List.of() : offenders(shards);
+        return retireLostLists(found) ? verify(shards) : found;
+    }
+
+    /** Follows the advice for closed erasures whose lists went with the work store. Returns whether there were any. */
+    private boolean retireLostLists(List<ShardStatus> found) {
+        List<String> lost =
+                found.stream().anyMatch(shard -> String.valueOf(shard.reason()).contains("lacks the list"))
+                        ? service.custody(job.name()).closedLists().all().stream()
+                                .filter(each -> each.list().indexes().stream()
+                                        .anyMatch(name -> files.store
+                                                .paths(service.workFolder + "evidence/" + name)
+                                                .isEmpty()))
+                                .map(StoredSelector::erasure)
+                                .filter(id -> !service.isOpenErasure(id))
+                                .toList()
+                        : List.of();
+        return !lost.isEmpty()
+                && service.call(new Request.Retire(null, List.of(), lost, "they are lost", false))
+                                .refusal()
+                        == null;
     }
 
     private List<ShardStatus> offenders(List<Integer> shards) {

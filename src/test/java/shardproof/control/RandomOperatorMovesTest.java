@@ -208,11 +208,12 @@ class RandomOperatorMovesTest {
                 .isNull();
     }
 
-@Test
-@KnownBug("a late row that was accepted during a half-done erasure blocks the next top-up once it is compacted")
-void aTopUpFollowsAnAcceptanceAndACompactionDuringAnErasure() {
- assertThat(failure("ERASE 4 118, TOP_UP 2 66, ACCEPT 2 50, COMPACT 3 106, TOP_UP 10 25")).isNull();
-}
+    @Test
+    @KnownBug("a late row that was accepted during a half-done erasure blocks the next top-up once it is compacted")
+    void aTopUpFollowsAnAcceptanceAndACompactionDuringAnErasure() {
+        assertThat(failure("ERASE 4 118, TOP_UP 2 66, ACCEPT 2 50, COMPACT 3 106, TOP_UP 10 25"))
+                .isNull();
+    }
 
     @Test
     void anErasureClosesBesideOneThatHasNoLongerBegun() {

@@ -85,21 +85,21 @@ class WithdrawnErasureTest extends OnErasures {
         assertThat(damaged()).containsExactly("3 3 2");
     }
 
-@Test
-void itCameAfterATopUpThatHadBuiltOnAnotherErasure() throws Exception {
- releaseAll();
- ActRecord first = erase(tenants(3));
- site.write(archive(3), Row.range(3, 2, 3));
- writeLate(0, 4);
- releaseAll();
+    @Test
+    void itCameAfterATopUpThatHadBuiltOnAnotherErasure() throws Exception {
+        releaseAll();
+        ActRecord first = erase(tenants(3));
+        site.write(archive(3), Row.range(3, 2, 3));
+        writeLate(0, 4);
+        releaseAll();
 
- recorded(withdraw(erase(tenants(0))));
+        recorded(withdraw(erase(tenants(0))));
 
- assertThat(withdraw(first).code()).isEqualTo(Code.OBLIGATION_RELEASED);
- passes(2);
- site.delete(archive(0) + "-4");
- assertThat(audit().lastAudit().passed()).isFalse();
-}
+        assertThat(withdraw(first).code()).isEqualTo(Code.OBLIGATION_RELEASED);
+        passes(2);
+        site.delete(archive(0) + "-4");
+        assertThat(audit().lastAudit().passed()).isFalse();
+    }
 
     @ParameterizedTest
     @CsvSource({"1, 0", "1, 3", "0, 0", "0, 3"})

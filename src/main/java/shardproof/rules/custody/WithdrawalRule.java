@@ -95,12 +95,15 @@ public record WithdrawalRule(List<Custody> custodies) {
     }
 
     /** An erasure that came after such an obligation knows what it has taken from it. */
-private static boolean hasRowsHiddenBy(Custody custody, Obligation owed, String erasure) {
- return new SurplusRule(custody).hasUncomparedRows(owed) && ProofRule.ownLine(custody, owed).stream().map(Remainder::of)
-   .anyMatch(left -> left.erasures().contains(erasure) && !left.taken().containsKey(erasure));
-}
+    private static boolean hasRowsHiddenBy(Custody custody, Obligation owed, String erasure) {
+        return new SurplusRule(custody).hasUncomparedRows(owed)
+                && ProofRule.ownLine(custody, owed).stream()
+                        .map(Remainder::of)
+                        .anyMatch(left -> left.erasures().contains(erasure)
+                                && !left.taken().containsKey(erasure));
+    }
 
-private static boolean holds(Custody custody, Obligation later, Obligation earlier) {
+    private static boolean holds(Custody custody, Obligation later, Obligation earlier) {
         return custody.lineage(earlier).stream().anyMatch(later::hasRowsOf);
     }
 
