@@ -24,6 +24,7 @@ import shardproof.cli.Result;
 import shardproof.cli.client.RollbackGuard;
 import shardproof.cli.client.SavedCheckpoints;
 import shardproof.common.Backups;
+import shardproof.job.Job;
 import shardproof.job.JobFile;
 
 /** Only its clients can tell that a cluster went back with its work store. The time limit only turns a hang into a failure. */
@@ -86,7 +87,8 @@ class RolledBackClusterTest {
     @Test
     void commandsThatShareTheirCheckpointsThroughPausedLeadersSeeNoRollback() throws Exception {
         var saved = new SavedCheckpoints(root.resolve("checkpoints"));
-        var status = new Request.Status(JobFile.load(job).job().name(), null, null, false);
+        Job loaded = JobFile.load(job).job();
+        var status = new Request.Status(loaded.name(), loaded, null, false);
         List<String> warnings = new CopyOnWriteArrayList<>();
         var done = new AtomicBoolean();
         var answers = new AtomicInteger();

@@ -64,8 +64,8 @@ public final class RollbackGuard implements Api {
     private static boolean isActedOn(Request<?> request) {
         return switch (request) {
             case Request.Check _, Request.Ending _, Request.Erase _, Request.Import _, Request.Export _ -> true;
-            case Request.Status status ->
-                status.shards() == null || !status.shards().isEmpty();
+            // Without a job file it is a poll or a summary, of which one command may ask for thousands.
+            case Request.Status status -> status.job() != null;
             default -> false;
         };
     }
