@@ -6,6 +6,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import shardproof.api.Reply;
 import shardproof.cli.client.Connection;
+import shardproof.cli.client.SavedCheckpoints;
 import shardproof.common.BadInputException;
 import shardproof.control.custody.export.JobExport;
 import shardproof.evidence.Bundle;
@@ -47,6 +48,11 @@ final class RestoreCommand extends Subcommand {
                             + restored.damagedFiles() + "). Restore another copy of it too");
                 }
                 bundle.warnOfLosses(export, this::remark);
+                if (SavedCheckpoints.areAheadOf(export)) {
+                    remark(
+                            "This account has seen obligations or acts of the job that the bundle lacks. Unless the ledger"
+                                    + " has them already, no audit covers them.");
+                }
                 say("Restore any newer bundle too, and then run verify.");
             }
         }

@@ -26,6 +26,7 @@ import shardproof.job.ShardSet;
 import shardproof.ledger.Command;
 import shardproof.ledger.Entry;
 import shardproof.ledger.ErasureCommand;
+import shardproof.ledger.HashChain;
 import shardproof.ledger.History;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Outcome;
@@ -89,9 +90,17 @@ record Imports(Intake intake) {
                 intake.environment().stamp(caller.name()),
                 owed,
                 request.temporary() ? null : export.forgotten(),
-                request.temporary() || export.chain().links().isEmpty() ? null : export.chain());
+                request.temporary() ? null : chainOf(export));
         return new Appender(intake.environment(), intake.log())
                 .append(Entry.of(command).answering(name));
+    }
+
+    private static @Nullable HashChain chainOf(JobExport export) {
+        if (!export.chain().links().isEmpty()) {
+            return export.chain();
+        }
+        String maker = export.deployment();
+        return maker == null ? null : HashChain.originatingIn(maker);
     }
 
     /** A lasting job gets blanks in place of the watched sources. */

@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import shardproof.api.Checkpoint;
 import shardproof.common.Json;
 
@@ -28,9 +29,17 @@ public record HashChain(List<String> links, Set<String> heads) {
         heads = ImmutableSortedSet.copyOf(heads);
     }
 
-    /** Whether the head is of the job whose chain this is, given whether the same deployment has made both. */
-    public boolean isOfSameJob(Checkpoint.Head head, boolean sameDeployment) {
-        return sameDeployment || links.contains(head.root());
+    /**
+     * Stands in for the chain of a bundle that has none, as before format 10. Its one link is no head, and only names the
+     * deployment that made the bundle, whose checkpoints could not be matched with the restored job otherwise.
+     */
+    public static HashChain originatingIn(String deployment) {
+        return new HashChain(List.of(origin(deployment)), Set.of());
+    }
+
+    /** Whether a head from the deployment {@code issuer} is of the job whose chain this is in the deployment {@code own}. */
+    public boolean isOfSameJob(Checkpoint.Head head, String issuer, @Nullable String own) {
+        return issuer.equals(own) || links.contains(head.root()) || links.contains(origin(issuer));
     }
 
     /** Whether it has all that the head stands for. */
@@ -52,6 +61,10 @@ public record HashChain(List<String> links, Set<String> heads) {
         return new HashChain(
                 linksWith(other.links),
                 Sets.difference(Sets.union(heads, other.heads), Sets.union(ancestors(), other.ancestors())));
+    }
+
+    private static String origin(String deployment) {
+        return Json.sha256("origin", deployment).substring(0, LINK_DIGITS);
     }
 
     private Set<String> ancestors() {

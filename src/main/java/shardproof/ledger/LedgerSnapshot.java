@@ -29,7 +29,7 @@ import tools.jackson.core.StreamWriteFeature;
  * The whole ledger as it is stored. Earlier formats lack the later components.
  *
  * @param custody null until the first entry of format 6
- * @param lineage null until the first entry of format 12
+ * @param lineage null until an entry of format 12 has taken effect or added an obligation
  */
 record LedgerSnapshot(
         int version,

@@ -95,14 +95,20 @@ final class LedgerState {
         }
         upgrade(entry.version());
         Map<String, Custody> before = custodies();
-        Outcome outcome = custody == null
-                ? execute(entry.command(), entry.version())
-                : custody.fencing(entry.version(), timeOfMoves(entry), () -> execute(entry.command(), entry.version()));
-        if (entry.version() >= Entry.CHECKPOINTED) {
-            lineage = lineage.after(entry.command(), outcome.applied(), before, custodies());
+        boolean applied = false;
+        try {
+            Outcome outcome = custody == null
+                    ? execute(entry.command(), entry.version())
+                    : custody.fencing(
+                            entry.version(), timeOfMoves(entry), () -> execute(entry.command(), entry.version()));
+            applied = outcome.applied();
+            deliveries.remember(entry.request(), outcome);
+            return outcome;
+        } finally {
+            if (entry.version() >= Entry.CHECKPOINTED) {
+                lineage = lineage.after(entry.command(), applied, before, custodies());
+            }
         }
-        deliveries.remember(entry.request(), outcome);
-        return outcome;
     }
 
     private Map<String, Custody> custodies() {

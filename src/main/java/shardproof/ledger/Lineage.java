@@ -34,19 +34,29 @@ record Lineage(long entries, long recoveries, Map<String, HashChain> chains) {
         return chains.getOrDefault(job, HashChain.EMPTY);
     }
 
-    /** After a command has been applied, given what each lasting job owed before and owes now. */
+    /**
+     * After a command, given what each lasting job owed before and owes now. A restore that is refused for a conflict has
+     * still added the bundle's obligations, and so gets its chain too.
+     */
     Lineage after(Command command, boolean applied, Map<String, Custody> before, Map<String, Custody> now) {
         Map<String, HashChain> changed = new HashMap<>();
-        if (command instanceof Command.Restore restore && restore.chain() != null) {
+        now.forEach((job, custody) -> {
+            Set<String> added = added(before.getOrDefault(job, Custody.NONE), custody);
+            if (!added.isEmpty()) {
+                changed.put(job, chain(job).extendedBy(added));
+            }
+        });
+        if (command instanceof Command.Restore restore && restore.chain() != null && restore.custody() != null) {
             String job = restore.context().job().name();
-            changed.put(job, chain(job).union(restore.chain()));
-        } else {
-            now.forEach((job, custody) -> {
-                Set<String> added = added(before.getOrDefault(job, Custody.NONE), custody);
-                if (!added.isEmpty()) {
-                    changed.put(job, chain(job).extendedBy(added));
+            if (applied
+                    || added(now.getOrDefault(job, Custody.NONE), restore.custody())
+                            .isEmpty()) {
+                // A bundle's own links stand for all that it adds.
+                if (!restore.chain().heads().isEmpty()) {
+                    changed.clear();
                 }
-            });
+                changed.put(job, changed.getOrDefault(job, chain(job)).union(restore.chain()));
+            }
         }
         if (!changed.isEmpty()) {
             chains.forEach(changed::putIfAbsent);
@@ -75,7 +85,7 @@ record Lineage(long entries, long recoveries, Map<String, HashChain> chains) {
             return new Comparison(Standing.FORGED, List.of(), List.of());
         }
         List<Checkpoint.Head> known = seen.heads().stream()
-                .filter(head -> chain(head.job()).isOfSameJob(head, own))
+                .filter(head -> chain(head.job()).isOfSameJob(head, seen.deployment(), deployment.id()))
                 .toList();
         List<String> jobs = known.stream()
                 .filter(head -> !chain(head.job()).contains(head))

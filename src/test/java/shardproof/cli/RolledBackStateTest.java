@@ -3,17 +3,24 @@ package shardproof.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.MoreCollectors;
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import shardproof.api.Api;
+import shardproof.api.Request;
+import shardproof.cli.client.Connection;
+import shardproof.cli.client.JobSummary;
 import shardproof.cli.client.SavedCheckpoints;
 import shardproof.common.Backups;
 import shardproof.common.FileTrees;
+import shardproof.common.KnownBug;
 
 /** The backup and the first bundle lack the release of the last shard, which a verify would not bring to light. */
 class RolledBackStateTest {
@@ -81,7 +88,8 @@ class RolledBackStateTest {
     @Test
     void aLostReleaseStillCountsOnceItIsRestoredBesideOneOfOtherRows() throws IOException {
         FileTrees.deleteIfExists(site.state());
-        FileTrees.deleteIfExists(checkpoint().getParent());
+        Path checkpoint = checkpoint();
+        Path aside = Files.move(checkpoint, root.resolve("aside"));
         restore("first.zip");
         site.onJob("verify").expect(0);
         site.onJob("withdraw", "--shards", 3, "--reason", "its certificate was not used")
@@ -97,6 +105,50 @@ class RolledBackStateTest {
                 .expect(2);
 
         site.onJob("audit").expect(1);
+        // The refused restore has added the lost obligation, so the account that saw it has nothing left to restore.
+        Files.move(aside, checkpoint);
+        assertThat(site.onJob("audit").expect(1).err()).doesNotContain(LACKS);
+    }
+
+    @Test
+    void aBundleFromBeforeTheUpgradeLacksWhatTheAccountHasSeenSince() throws IOException {
+        Path old = root.resolve("old");
+        KeptStatesTest.unpack("launcher-format-11.zip", old);
+        Path state = old.resolve("state");
+        Files.delete(state.resolve("ledger/witnesses"));
+        Object[] audit = {"audit", old.resolve("job.yaml"), "--shards", "0-1", "--state", state};
+        Result.run("retire", old.resolve("job.yaml"), "--shards", 2, "--reason", "expired", "--state", state)
+                .expect(0);
+        Path latest = old.resolve("latest.zip");
+        run(state, "bundle", old.resolve("job.yaml"), "--out", latest);
+        FileTrees.deleteIfExists(state);
+
+        run(state, "restore", "--bundle", old.resolve("bundle.zip"));
+        assertThat(Result.run(audit).expect(3).err()).contains(LACKS);
+
+        run(state, "restore", "--bundle", latest);
+        Result.run(audit).expect(0);
+    }
+
+    @Test
+    void theRestoreOfAnOutdatedBundleSaysSoWhereverTheLedgerLies() {
+        Path elsewhere = root.resolve("elsewhere");
+
+        assertThat(run(elsewhere, "restore", "--bundle", root.resolve("first.zip"))
+                        .err())
+                .contains(OUTDATED);
+        assertThat(run(elsewhere, "restore", "--bundle", root.resolve("latest.zip"))
+                        .err())
+                .doesNotContain(OUTDATED);
+    }
+
+    @Test
+    @KnownBug("checkpoints guard only the path or the cluster from which they came")
+    void aBackupAtAnotherPathPassesNoAuditEither() {
+        Path backup = root.resolve("backup");
+        Result.run("verify", site.job(), "--state", backup);
+
+        Result.run("audit", site.job(), "--state", backup).expect(3);
     }
 
     @Test
@@ -115,6 +167,25 @@ class RolledBackStateTest {
 
         assertThat(auditBundle("first.zip").err()).contains(OUTDATED);
         assertThat(auditBundle("latest.zip").err()).doesNotContain(OUTDATED);
+    }
+
+    @Test
+    void theListOfJobsShowsItsCheckpointsOnlyOnce() throws IOException {
+        List<Request<?>> sent = new ArrayList<>();
+        try (Connection local = Connection.local(site.state())) {
+            Api recording = new Api() {
+                @Override
+                public <R> R call(Request<R> request) {
+                    sent.add(request);
+                    return local.call(request);
+                }
+            };
+            assertThat(JobSummary.all(
+                            new Connection(recording, () -> {}).guardedBy(SavedCheckpoints.ofState(site.state()))))
+                    .hasSize(1);
+        }
+
+        assertThat(sent).filteredOn(Request.Checkpoints.class::isInstance).hasSize(1);
     }
 
     @Test
@@ -153,13 +224,17 @@ class RolledBackStateTest {
     }
 
     private void bundle(String name) {
-        site.onJob("bundle", "--out", root.resolve(name), "--passphrase-file", root.resolve("passphrase"))
-                .expect(0);
+        run(site.state(), "bundle", site.job(), "--out", root.resolve(name));
     }
 
     private void restore(String name) {
-        site.run("restore", "--bundle", root.resolve(name), "--passphrase-file", root.resolve("passphrase"))
-                .expect(0);
+        run(site.state(), "restore", "--bundle", root.resolve(name));
+    }
+
+    /** Runs a command that needs the passphrase, and must succeed. */
+    private Result run(Path state, Object... command) {
+        Object[] options = {"--passphrase-file", root.resolve("passphrase"), "--state", state};
+        return Result.run(ObjectArrays.concat(command, options, Object.class)).expect(0);
     }
 
     private Result auditBundle(String name) {

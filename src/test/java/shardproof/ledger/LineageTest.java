@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import shardproof.api.Checkpoint;
 import shardproof.api.Checkpoint.Comparison;
 import shardproof.api.Checkpoint.Standing;
+import shardproof.common.KnownBug;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.custody.Obligation;
 
@@ -74,6 +75,18 @@ class LineageTest {
         test.decide("notes", 1, Verdict.MISMATCH);
         Checkpoint seen = current();
         rollBack.run();
+
+        assertCompares(seen, SUPERSEDED, true);
+    }
+
+    @Test
+    @KnownBug("a lost verdict or void is missed once the ledger has as many entries as before")
+    void soDoesOneAfterWhichOthersHaveWritten() {
+        Runnable rollBack = backUp();
+        test.decide("notes", 1, Verdict.MISMATCH);
+        Checkpoint seen = current();
+        rollBack.run();
+        test.decide("notes", 2, Verdict.VERIFIED);
 
         assertCompares(seen, SUPERSEDED, true);
     }

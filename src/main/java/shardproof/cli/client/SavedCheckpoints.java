@@ -51,8 +51,7 @@ public record SavedCheckpoints(Path folder) {
                 .anyMatch(seen -> seen.heads().stream()
                         .filter(head -> head.job().equals(bundle.job().name()))
                         .anyMatch(head ->
-                                chain.isOfSameJob(head, seen.deployment().equals(deployment))
-                                        && !chain.contains(head)));
+                                chain.isOfSameJob(head, seen.deployment(), deployment) && !chain.contains(head)));
     }
 
     /** By their files. Any that are {@code damaged} are reported instead. */
