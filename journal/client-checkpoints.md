@@ -41,11 +41,11 @@ A restore adds no link of its own. Otherwise the client would at once be ahead o
 
 ## The other choices
 
-- **A request of its own, and no header.** A header would cost no round trip, but grows with the jobs, must pass through followers, and does nothing for `--state`. A command makes two or three more small reads, and syncs one file if the ledger has changed. We have not timed that.
+- **A request of its own, and no header.** A header would cost no round trip, but grows with the jobs, must pass through followers, and does nothing for `--state`. A command makes two or three more small reads, and syncs one file if the ledger has changed. A checkpoint of 100 jobs has 7 kB. `jobs` at first sent it once for each job, and now sends it once.
 - **No false alarm on a sound cluster.** The client reads its files first, the leader confirms its leadership before it compares, and a reply waits until what it shows is settled. A deposed leader therefore compares nothing.
 - **Concurrent commands** need no lock. A file is named after its content, and is deleted only after the ledger has called it superseded and its successor is on disk. The name also shows damage.
 - **Any role may raise the alarm,** since the HMAC shows that this deployment once was further. A signature would cost more, and nobody else needs to test it. A forged or damaged file is dropped with a warning.
-- **The alarm comes once without a list of links.** A ledger with more recoveries than the checkpoint has had one since they parted. So the usual recovery is not followed by a second one when its clients return.
+- **The alarm comes once without a list of links.** A ledger with more recoveries than the checkpoint has had one since they parted. So the usual recovery is not followed by a second one when its clients return. A rollback that loses recoveries too raises it once more for each.
 - **Another deployment** cannot test the HMAC, so it records nothing. It recognises a restored job by its chain's first link, and the client refuses as before. A job of the same name that began anew is not missed.
 - **With `--state`, checkpoints are kept by path,** so that work on a copy raises no alarm in the original. Commands that only read the folder take no part, since the rollback marker in the same home voids their verdicts.
 - **A home that cannot be written** gives a warning, and no refusal. It equals a fresh container, which we cannot refuse either.
@@ -57,7 +57,8 @@ A restore adds no link of its own. Otherwise the client would at once be ahead o
 - Old control nodes that hear nothing of a recovery equal a sound cluster whose store is down. Their clients refuse them once they have seen the new epoch.
 - A lost void or failed audit is noticed only while the ledger has fewer entries than the client saw.
 - A rollback in the moment between a reply and the next exchange is missed, and so is one of a release whose command was killed before that exchange.
-- Chains begin at the upgrade. A new deployment that restores a bundle without any link cannot tell that the job is the one which the client knew.
+- Chains begin at the upgrade, so an older bundle is [matched by the deployment that made it](bugs/checkpoint-misses-bundle-of-0.8.md).
+- A ledger at another path, or a new cluster, [is not shown the old checkpoints](bugs/checkpoints-guard-one-place.md).
 - A clone of a cluster with the same credentials is the same cluster to its clients, so using both raises the alarm.
 
 The first three had tests that were expected to fail. No code could pass them without refusing the sound twin, so they are gone, and the manual lists the cases among its limits.

@@ -17,6 +17,8 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A bundle knew nothing of a shard that was only checked](bundle-audit-passes-checked-shard.md) (**left open**)
 - [`cancel` did not reach an audit of a moved archive](cancel-misses-moved-audit.md)
 - [The manual let a passed `check` delete files with rows outside the range](check-permits-rows-outside-range.md)
+- [A checkpoint did not recognise a job that an older bundle had restored](checkpoint-misses-bundle-of-0.8.md)
+- [Checkpoints miss a ledger at another place, and a lost void after further writes](checkpoints-guard-one-place.md) (**left open**)
 - [An archive partitioned by a column named `shard` could not be described](column-named-shard.md)
 - [Of two bundles with one name, one was lost](concurrent-bundles-overwrite.md)
 - [A key with a control character stopped the deletion of its batch](control-character-stops-deletion.md)
@@ -88,6 +90,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A default was compared in place of a table's column](range-hides-case-variant.md)
 - [A repeated release kept the identifier of a server that had restarted](receipt-keeps-old-server.md)
 - [A JVM that did not start looked like a MISMATCH](refused-jvm-flags-exit-1.md) (**left open**)
+- [Restoring the latest bundle did not end the refusal that asked for it](refused-restore-keeps-checkpoint-ahead.md)
 - [`release` printed a file that a branch needed](release-breaks-imported-branch.md)
 - [The release lacked the scripts that its manual runs](release-lacks-scripts.md)
 - [A repeated release printed the files of a new table](repeated-release-prints-table-files.md)
