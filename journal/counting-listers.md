@@ -19,8 +19,9 @@ The exemptions are `--state`, which has one process, and `assume: [one-store]` o
 | Look | The second worker |
 |---|---|
 | The listing of a check, a release or `verify --release` | Lists each range of the first listing again. Each listing can void, and the gate holds both against the verdict. |
-| A table's metadata | Resolves the table, and plans each part again. A catalog is a server of its own, so it needs two workers even if the files lie on Amazon. |
+| A table's metadata | Resolves the table, and plans each part again, also [after a commit](bugs/commit-leaves-part-to-one-planner.md). A catalog is a server of its own, so it needs two workers even if the files lie on Amazon. |
 | Expiry, on S3 | Asks each part of the question again. A third worker still asks if there is one, since that costs no listing. |
+| [Replication](bugs/one-worker-hides-replication.md) | Searches the same pairs of folders. |
 | A proof at another job's home | Finds the same files, or reads the same sums. Two different sums prove nothing. |
 | `forget` of a job with certificates | Also finds all certified files. |
 
@@ -45,7 +46,7 @@ The design asked for another name. That is not enough, since a worker's default 
 last poll. Two processes that have run at the same time are two. A worker that is started while the gate waits still counts, since the first goes on polling.
 
 A second look fails after 10 s without any worker that may take it. It also fails once its job has stood still for 20 s plus four times the first look's time, which covers a worker that polls but hangs.
-A fixed limit would refuse a large question about expiry, which reports no progress.
+A fixed limit would refuse a large task that reports no progress. Time in the queue behind a [busy worker](bugs/busy-second-worker-refuses-gate.md) does not count.
 
 ## Costs
 
@@ -61,4 +62,3 @@ These are counts of listings, and no times were measured. A home whose files hav
 
 - If the store shows both workers the older copy, the gate passes. That equals a store that really holds what it shows, and the manual lists it among the limits.
 - A balancer that picks a copy for each request, and not for each worker, met the real store with three listings more often than with two. Neither number proves anything.
-- The parts of a table's plan are matched by their number. After a commit between the two listings, one worker may plan the same metadata file twice, under two numbers. The table is still resolved by two.

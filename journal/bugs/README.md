@@ -171,6 +171,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [An audit passed the loss of accepted late rows](accepted-late-rows-unowed.md)
 - [An accepted loss blocked a top-up for good](accepted-loss-blocks-top-up.md)
 - [Audits pushed erasures out of the history, and restored acts never entered it](acts-leave-history.md)
+- [Advice suggested `retire` where only a second worker was missing](advice-hides-missing-second-worker.md)
 - [The audit of a backup advised making it the job's archive](advice-moves-job-to-backup.md)
 - [An audit over the API passed rows that it had not read](api-audit-passes-unread.md)
 - [An API check without a certificate skipped the guards](api-check-skips-guards.md)
@@ -204,6 +205,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A bundle of a ledger that 0.7.0 had mixed up passed lost rows](bundle-of-mixed-ledger-passes.md)
 - [A bundle did not say that it lacked a forgotten job's manifest](bundle-silent-on-forgotten-manifest.md)
 - [Jobs with slow listings stopped sharing their archive's](busy-jobs-share-no-listing.md)
+- [A busy second worker made a sound gate exit with 3](busy-second-worker-refuses-gate.md)
 - [A certificate from before a restore let erased rows back](certificate-before-restore-admits-erased-rows.md)
 - [A certificate gives way to a later export](certificate-gives-way.md) (**left open**)
 - [A late row's certificate is not found again during an erasure (open)](certificate-lost-during-erasure.md)
@@ -226,6 +228,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [Later rows that were deleted on a check are a MISMATCH](checked-later-rows-mismatch.md) (**left open**)
 - [A checked shard could not be topped up under an added column](checked-shard-top-up-under-added-column.md)
 - [Counts by column covered only the listed keys](column-totals-cover-listed-keys-only.md)
+- [A commit between a gate's listings left a part of a table to one worker](commit-leaves-part-to-one-planner.md)
 - [Checked rows that were compacted with late ones stop other tables' gates](compacted-check-stops-all-gates.md)
 - [One listing during a compaction misled an act](compaction-misleads-erase.md)
 - [A copied source was taken for its archive](copied-source-taken-for-archive.md)
@@ -374,6 +377,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [An unfinished export stayed VERIFIED if an earlier version had released it](old-release-of-unfinished-export.md)
 - [An older bundle took a job that 0.7.0 had restored back to its abandoned archive](older-070-bundle-moves-job-back.md)
 - [An older bundle sent a job with only checks back to its old archive](older-bundle-moves-checked-job-back.md)
+- [One worker's view hid the replication of deletions](one-worker-hides-replication.md)
 - [Rows that 0.7.0 accepted beside an open erasure were not owed](open-erasure-hides-loss-after-upgrade.md)
 - [Any open erasure let the gate pass a top-up with erased rows](open-erasure-lets-erased-top-up-pass.md)
 - [An audit no longer counted an open erasure's rows](open-erasure-loses-its-count.md)
