@@ -72,7 +72,7 @@ record Intake(
                 () -> admit(job, request.map())
                         .thenCompose(admitted -> request.moved() || ledger.find(job.name()) == null
                                 ? CompletableFuture.completedFuture(admitted)
-                                : ArchiveMove.requireVacated(sessions.apply(job.name()), job)
+                                : ArchiveMove.requireVacated(sessions.apply(job.name()), job, request.places())
                                         .thenApply(vacated -> admitted))
                         .thenCompose(admitted -> offLoop(() -> MapEdits.moves(kept, job, request.map(), evidence)))
                         .thenCompose(moves -> {

@@ -18,6 +18,7 @@ import shardproof.api.Event;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Locations;
+import shardproof.job.SideSettings;
 import shardproof.ledger.upgrade.FormerOrders;
 import shardproof.ledger.upgrade.Migration;
 import shardproof.ledger.upgrade.OldJob;
@@ -470,6 +471,10 @@ final class JobLedger {
         }
         String from = Locations.topFolder(before.archivePath());
         String to = Locations.topFolder(job.archivePath());
+        if (from.equals(to) && PinRule.moved(definition.pins, before, job).contains(FileRole.ARCHIVE)) {
+            from += storeOf(before);
+            to += storeOf(job);
+        }
         if (version >= Entry.CHECKPOINTED
                 && !from.equals(to)
                 && owed().open().stream().anyMatch(each -> !each.isBlank())) {
@@ -481,6 +486,13 @@ final class JobLedger {
         listings.unread = version >= Entry.FENCED && job.live() ? listings.unread : null;
         // Whoever asked for a release under the old job file has not seen the new one.
         runs.withdrawReleases(_ -> true);
+    }
+
+    /** What the job file says of its archive's store. */
+    private static String storeOf(Job job) {
+        SideSettings settings = job.archiveSettings();
+        return (settings.profile() == null ? "" : " with the profile " + settings.profile())
+                + (settings.at().isEmpty() ? "" : " at " + String.join(" or ", settings.at()));
     }
 
     /** Drops the pins that the next job outdates, and has each side that it moves to another place read again. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import shardproof.common.Code;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
 import shardproof.store.local.LocalIds;
@@ -26,10 +27,14 @@ final class FolderProbes {
 
     static Result.Named findFile(CustodyTask.FindFile task, Store store) throws IOException {
         return ArchiveProbes.ask(() -> {
+            // A folder that is not mounted looks empty.
+            if (!ProofRunner.isAt(store, task.folder(), task.places())) {
+                throw ArchiveProbes.refuse(Code.PLACE_DIFFERS, task.folder() + ": a worker finds it in another store");
+            }
             List<String> found = new ArrayList<>();
             if (!store.lacks(task.folder())) {
                 store.listing().visit(task.folder(), PathRange.ALL, file -> {
-                    if (!task.except().startsWith(task.folder()) || !file.path().startsWith(task.except())) {
+                    if (task.except() == null || !file.path().startsWith(task.except())) {
                         found.add(file.path());
                     }
                     return found.isEmpty();
