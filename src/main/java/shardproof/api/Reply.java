@@ -94,6 +94,7 @@ public interface Reply {
      * @param manifest the root of the manifest that the certificate covers, as {@code sha256:…}
      * @param deletable after a release, the manifest pages that name the covered source files which this very listing
      *     showed at their verified versions
+     * @param at with {@code deletable}, the names of the store that was listed
      */
     record Outcome(
             int shard,
@@ -103,18 +104,29 @@ public interface Reply {
             @Nullable String path,
             @Nullable String manifest,
             Signed signed,
-            @Nullable List<String> deletable) {
+            @Nullable List<String> deletable,
+            @Nullable List<String> at) {
         public static Outcome refused(int shard, Refusal refusal) {
             return refused(shard, refusal, null);
         }
 
         public static Outcome refused(int shard, Refusal refusal, @Nullable String side) {
             return new Outcome(
-                    shard, refusal.code(), refusal.reason(), side, refusal.path(), null, new Signed(null, null), null);
+                    shard,
+                    refusal.code(),
+                    refusal.reason(),
+                    side,
+                    refusal.path(),
+                    null,
+                    new Signed(null, null),
+                    null,
+                    null);
         }
 
-        public static Outcome passed(int shard, String manifest, Signed signed, @Nullable List<String> deletable) {
-            return new Outcome(shard, null, null, null, null, manifest, signed, deletable);
+        public static Outcome passed(
+                int shard, String manifest, Signed signed, @Nullable List<String> deletable, List<String> at) {
+            return new Outcome(
+                    shard, null, null, null, null, manifest, signed, deletable, deletable == null ? null : at);
         }
     }
 

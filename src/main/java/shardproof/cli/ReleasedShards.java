@@ -21,7 +21,6 @@ import shardproof.evidence.GuardList;
 import shardproof.evidence.ServiceEvidence;
 import shardproof.manifest.FileEntry;
 import shardproof.store.Stores;
-import tools.jackson.databind.JsonNode;
 
 /** Asks for releases, and saves and reports each, for {@code release} and {@code verify --release}. */
 record ReleasedShards(
@@ -62,11 +61,12 @@ record ReleasedShards(
             List<FileEntry> entries = evidence.deletableFiles(outcome);
             List<String> files = entries.stream().map(FileEntry::path).toList();
             Certificate certificate = evidence.certificate(outcome.signed());
+            List<String> places = requireNonNull(outcome.at());
             ComparedTable table = evidence.receipt(outcome.signed()).database();
             if (folder != null) {
                 folder.save(shard, outcome.signed());
                 folder.saveSourceFiles(shard, files);
-                Objects.requireNonNull(guards).add(shard, entries, sourcePlaces(certificate));
+                Objects.requireNonNull(guards).add(entries, places);
                 if (table != null && table.script() != null) {
                     folder.saveScript(shard, evidence.readChecked(table.script().sha256()));
                 }
@@ -76,7 +76,7 @@ record ReleasedShards(
                             ? ""
                             : "Source files that may go: " + Text.count(files.size()) + ". ")
                     + License.describe(certificate, table) + certificate.describeGivenUp()
-                    + describePlace(certificate));
+                    + describePlace(certificate, places));
             exitCode = Math.max(
                     exitCode,
                     listener.accept(GateReport.Shard.passed(certificate, files).withDatabase(table)));
@@ -84,20 +84,10 @@ record ReleasedShards(
         return exitCode;
     }
 
-    private static List<String> sourcePlaces(Certificate certificate) {
-        return certificate
-                .terms()
-                .path("sourceAt")
-                .valueStream()
-                .map(JsonNode::asString)
-                .toList();
-    }
-
     /** A URL names a file in whichever store the deleting tool is set up for, which this command cannot see. */
-    private static String describePlace(Certificate certificate) {
-        String places = String.join(" or ", sourcePlaces(certificate));
+    private static String describePlace(Certificate certificate, List<String> places) {
         return Stores.isRemote(certificate.sourcePath()) && !places.isEmpty()
-                ? " Delete them only at " + places + "."
+                ? " Delete them only at " + String.join(" or ", places) + "."
                 : "";
     }
 }

@@ -32,7 +32,7 @@ public final class GuardList implements Closeable {
     private final Path draft;
 
     private record ObjectGuard(
-            String path, @Nullable String sha256, @Nullable String etag, List<String> at, int shard) {}
+            String path, @Nullable String sha256, @Nullable String etag, List<String> at) {}
 
     /** {@code folderId} is null if this machine does not see the folder. The script then deletes nothing. */
     private record FileGuard(
@@ -52,8 +52,8 @@ public final class GuardList implements Closeable {
         }
     }
 
-    /** Adds a shard's files, which were verified at these places. */
-    public void add(int shard, List<FileEntry> files, List<String> places) throws IOException {
+    /** Adds files that were listed at these places. */
+    public void add(List<FileEntry> files, List<String> places) throws IOException {
         var ids = new LocalIds();
         Map<String, Optional<String>> folderIds = new HashMap<>();
         try (OutputStream out = new BufferedOutputStream(
@@ -65,8 +65,7 @@ public final class GuardList implements Closeable {
                                 path,
                                 entry.sha256(),
                                 S3Version.eTagOf(entry.file().version()),
-                                places,
-                                shard)
+                                places)
                         : new FileGuard(
                                 path,
                                 entry.sha256(),

@@ -144,7 +144,8 @@ public sealed interface CustodyTask<R extends Result> extends Task<R> {
 
     /** Names one file of the folder, unless it has none outside {@code except}. It fails if the folder is at none of the known {@code places}. */
     @JsonTypeName("find-file")
-    record FindFile(String folder, List<Place> places, @Nullable String except) implements CustodyTask<Result.Named> {}
+    record FindFile(
+            String folder, List<Place> places, @Nullable String except) implements CustodyTask<Result.Named> {}
 
     /** Finds a file of these pages whose footer has any of the job's {@code columns}. */
     @JsonTypeName("find-columns")

@@ -49,7 +49,8 @@ class ReleaseCheckTest extends OnSite {
         Reply.Outcome outcome = site.check(1, envelope);
 
         String manifest = site.status().shards().get(1).manifest();
-        assertThat(outcome).isEqualTo(Reply.Outcome.passed(1, manifest, new Reply.Signed(envelope, null), null));
+        assertThat(outcome)
+                .isEqualTo(Reply.Outcome.passed(1, manifest, new Reply.Signed(envelope, null), null, List.of()));
         Certificate certificate = Certificate.parse(open(envelope));
         assertThat(certificate.shard()).isEqualTo(1);
         assertThat(certificate.sourceRows()).isEqualTo(6);

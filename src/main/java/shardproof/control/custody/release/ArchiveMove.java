@@ -38,7 +38,8 @@ public final class ArchiveMove {
                 && !PinRule.moved(state.pins(), state.job(), next).contains(FileRole.ARCHIVE)) {
             return completedFuture(List.of());
         }
-        Home target = Home.of(next, client.containsKey(folder) ? client.get(folder).name() : null, null);
+        Home target =
+                Home.of(next, client.containsKey(folder) ? client.get(folder).name() : null, null);
         List<CustodyTask.FindFile> searches = state.custody().open().stream()
                 .filter(owed -> !owed.isBlank())
                 .map(owed -> owed.home().withNode(null))
@@ -49,14 +50,17 @@ public final class ArchiveMove {
         return Futures.each(
                 searches,
                 search -> TaskFailures.ignore(
-                                session.run(search).thenApply(found -> found.names().isEmpty()), false)
+                                session.run(search)
+                                        .thenApply(found -> found.names().isEmpty()),
+                                false)
                         .thenAccept(vacated -> {
                             if (!vacated) {
-                                throw new BadInputException("the job " + next.name() + " owes rows in "
-                                        + describe(search.folder(), search.places())
-                                        + ", which still has files or cannot be listed. To test the copy in "
-                                        + describe(folder, placesOf(target))
-                                        + ", run audit with this job file. To make it the archive that later audits read, add --moved");
+                                throw new BadInputException(
+                                        "the job " + next.name() + " owes rows in "
+                                                + describe(search.folder(), search.places())
+                                                + ", which still has files or cannot be listed. To test the copy in "
+                                                + describe(folder, placesOf(target))
+                                                + ", run audit with this job file. To make it the archive that later audits read, add --moved");
                             }
                         }));
     }

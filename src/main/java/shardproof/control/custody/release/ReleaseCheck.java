@@ -29,6 +29,7 @@ import shardproof.manifest.Manifest;
 import shardproof.rules.Bindings;
 import shardproof.rules.ReleaseRule;
 import shardproof.rules.ShardState;
+import shardproof.store.Place;
 import shardproof.task.Result;
 
 /**
@@ -255,7 +256,8 @@ public final class ReleaseCheck {
                         shard,
                         Manifest.PREFIX + candidates.basis(shard).manifest(),
                         Statements.sign(key, state.statement(), state.receipt()),
-                        deletable.pages(shard))
+                        deletable.pages(shard),
+                        session.places.of(shard).stream().map(Place::name).toList())
                 : Reply.Outcome.refused(shard, new Refusal(Code.TRY_AGAIN, "the answer was not recorded; try again"));
     }
 
