@@ -81,7 +81,7 @@ public final class ArchiveMove {
         }
         List<Place> before = placesOf(home);
         List<Place> after = placesOf(target);
-        return before.isEmpty() || after.isEmpty()
+        return (before.isEmpty() || after.isEmpty())
                 ? !Objects.equals(home.settings().profile(), target.settings().profile())
                 : before.stream()
                         .noneMatch(old -> after.stream().anyMatch(next -> next.admits(old) || old.admits(next)));
