@@ -477,6 +477,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [Two sound workers wait beside one that gets no answer](two-workers-wait-beside-a-silent-one.md)
 - [Undoing an edit ended a doubt without a read](undone-edit-forgets-bad-archive-file.md)
 - [A source that was not listed confirmed its release](unlisted-source-confirms-old-release.md)
+- [A backup became the archive without `--moved`](unmounted-home-looks-vacated.md) (**left open**)
 - [A bad sector in scratch hung `verify`](unreadable-scratch-hangs.md)
 - [An unsigned retired release displaced the signed one](unsigned-receipt-displaces-signed.md)
 - [A sound shard stayed PENDING for the size of its verdict](verdict-too-large-for-log.md)
