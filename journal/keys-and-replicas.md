@@ -2,6 +2,7 @@
 
 Session 1. Two things can take an archive away while every listing, ETag and lifecycle rule stays the same. A tester (a model) showed both on a mock
 of S3, as `replica_is_released` and `kms_key_gone_before_release`. Nothing here ran on Amazon.
+On two real MinIO servers, the gate refused under replicated delete markers, replicated deletions of versions, a removed key and a replaced one, and passed once each was undone.
 
 ## Replication
 
@@ -46,7 +47,8 @@ In the tests, a gate sends under 10 HEADs for 400 files, and finds the one file 
   unchanged ones. Only a request for each file could, which an audit makes. The manual has this among its limits.
 - **A page without the field is not believed,** and each of its files gets a HEAD. That is why a file without a key says `no-key`. So the verdicts of earlier releases are tested exactly, but slowly.
   Other stores get that HEAD anyway, and their unencrypted archives keep the pages that they had.
-- **The key is no part of the content.** Two pages that differ in it compare as equal, so new encryption voids nothing. But a manifest that is lost cannot be made again after it.
+- **The key is no part of the content.** Two pages that differ in it compare as equal, so new encryption voids nothing. But a manifest that is lost cannot be made again after it, nor can one of 0.8.0 that
+  now gains keys. In a trial on MinIO, `verify` then gave the shard a new certificate, and its release and audit passed.
 - The field was added to page format 2. A format 3 would have been cleaner, but the manual's script for auditors tells pages by `[12]`, and would silently have left out their files.
 - A table's metadata and delete files are in no page, and each gets a HEAD.
 
