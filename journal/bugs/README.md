@@ -795,16 +795,13 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 
 ## `store.s3`
 
-- [MinIO hides `a/b` beside an object `a` (narrowed, still open)](k09-minio-hides-file.md) (**left open**)
-- [A folder behind a plainly named object passed on MinIO](minio-folder-names-pass.md) (**left open**)
-- [The limit of ten minutes came late, and could end a healthy read](outage-limit-ends-late-or-early.md) (**left open**)
-- [Behind nginx, SeaweedFS got none of its precautions](proxied-seaweedfs.md) (**left open**)
-- [SeaweedFS keeps files from its listing (narrowed, still open)](seaweedfs-hides-folders.md) (**left open**)
 - [A credential helper that never ended held up every request](credential-helper-hangs.md)
 - [An endpoint such as `http://minio_1:9000` crashed](endpoint-with-underscore-crashes.md)
+- [MinIO hides `a/b` beside an object `a` (narrowed, still open)](k09-minio-hides-file.md) (**left open**)
 - [An access key without its secret gave way to the machine's role](key-without-secret-signs-as-machine.md)
 - [A lifecycle rule with two prefixes was read by the wrong one](lifecycle-rule-with-two-prefixes.md)
 - [On MinIO a copied multipart object was refused as corrupt](minio-copied-multipart-refused.md)
+- [A folder behind a plainly named object passed on MinIO](minio-folder-names-pass.md) (**left open**)
 - [On MinIO each listing asks about every plainly named file (halved, still a cost)](minio-listing-asks-for-each-file.md)
 - [On MinIO a listing could end after two pages](minio-listing-ends-early.md)
 - [On MinIO the listing threw away files that it was shown](minio-paging-drops-files.md)
@@ -814,12 +811,15 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [On MinIO a move to a cold tier hid the expiry after it](minio-transition-hides-expiry.md)
 - [A folder that is named by a UUID stayed hidden on MinIO](minio-uuid-folder-hidden.md)
 - [Five of Amazon's ten checksums were ignored](newer-checksums-ignored.md)
+- [The limit of ten minutes came late, and could end a healthy read](outage-limit-ends-late-or-early.md) (**left open**)
 - [A pod signed as its machine](pod-signs-as-its-machine.md)
 - [A profile's role was asked of the process's endpoint](profile-role-asks-other-endpoint.md)
+- [Behind nginx, SeaweedFS got none of its precautions](proxied-seaweedfs.md) (**left open**)
 - [`bytesFetched` left out repeated reads](repeated-reads-uncounted.md)
 - [A running worker never read a profile's corrected keys](rotated-keys-never-reread.md)
 - [A deleted file stayed listed beside a sibling folder on SeaweedFS](seaweedfs-deleted-sibling-stays-verified.md)
 - [A disabled rule goes on deleting on SeaweedFS](seaweedfs-disabled-rule.md)
+- [SeaweedFS keeps files from its listing (narrowed, still open)](seaweedfs-hides-folders.md) (**left open**)
 - [A key that SeaweedFS files beyond its range went unseen](seaweedfs-key-filed-beyond-its-range.md)
 - [On SeaweedFS an archive that expired the next day was released](seaweedfs-lifecycle-unseen.md)
 - [A live archive on SeaweedFS was refused for a file that was merely new](seaweedfs-live-archive-taken-for-hidden.md)

@@ -43,6 +43,6 @@ public interface RunHooks {
     /** Tells the audits that the stores cannot be listed. */
     void giveUp(Refusal reason);
 
-    /** @param note why the run has ended early, if it has */
+    /** Records the audits of the run. {@code note} says why it has ended early, if it has. */
     CompletableFuture<Void> recordAudits(@Nullable String note);
 }
