@@ -46,7 +46,8 @@ final class ReplicaStep {
         Job job = session.job;
         Home own = Home.of(job, null, null);
         for (int shard : candidates.shards()) {
-            if (SecondLook.at(session, shard).isNeeded()) {
+            if (job.sources().get(shard).path() != null
+                    && SecondLook.at(session, shard).isNeeded()) {
                 add(job.sources().get(shard), own, shard);
             }
         }
