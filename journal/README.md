@@ -228,6 +228,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [What the checks of 0.6.0 cost](cost-of-the-checks.md)
 - [What obligations and pinned places cost](cost-of-the-rules.md)
 - [What the fixes after 0.7.0 cost](cost-of-the-fixes.md)
+- [What the five cures cost](cost-of-the-cures.md)
 
 ## Testing
 

@@ -72,12 +72,13 @@ class RevokedAuditTest extends OnErasures {
     @Test
     void aShardThatPassedAsRetiredIsAuditedAgainToo() throws Exception {
         releaseAll();
-        recorded(site.call(new Request.Retire("notes", List.of(0, 1, 2), List.of(), "expired", false)));
+        recorded(site.call(new Request.Retire("notes", List.of(0, 1), List.of(), "expired", false)));
         assertThat(audit().lastAudit().passed()).isTrue();
 
         revoke("worker", StoredFormatsTest.NEWEST);
 
         assertThat(site.status().lastAudit().passed()).isFalse();
+        assertThat(site.status().lastAudit().failures()).extracting("shard").containsExactly(0, 1, 2);
         assertThat(audit().lastAudit().passed()).isTrue();
     }
 
