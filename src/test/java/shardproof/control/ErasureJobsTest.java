@@ -387,12 +387,17 @@ class ErasureJobsTest extends OnErasures {
         var auditor = new Auditor(site);
         releaseAll();
         copy("body");
-        site.verifyAs(Site.JOB.replace("archive/workspace=", "new/"));
+        assertThat(Site.verdicts(site.verifyAs(Site.JOB.replace("archive/workspace=", "new/"))))
+                .containsOnly(Verdict.VERIFIED);
         for (int shard = 0; shard < Site.SHARDS; shard++) {
             site.delete(Site.archive(shard));
         }
         site.verifyAs(Site.JOB);
-        assertThat(auditor.findings(auditor.bundle())).startsWith("0 released-rows-differ");
+        assertThat(auditor.findings()).startsWith("0 released-rows-differ");
+        var bundle = auditor.bundle();
+        assertThat(auditor.findings(bundle)).startsWith("0 released-rows-differ");
+        auditor.restore(bundle);
+        assertThat(auditor.findings()).startsWith("0 released-rows-differ");
     }
 
     @Test
