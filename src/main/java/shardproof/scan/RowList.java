@@ -57,12 +57,18 @@ public final class RowList {
         return tenants == null || tenants.contains(markOf(tenant));
     }
 
-    boolean has(ByteBuffer values) {
-        return entries.test(entryOf(values));
+    boolean has(Entry entry) {
+        return entries.test(entry);
     }
 
     Entry entryOf(ByteBuffer values) {
+        return entryOf(values, 0);
+    }
+
+    /** So many zeros follow the values as {@code place} says, which tells equal values of different redacted columns apart. */
+    Entry entryOf(ByteBuffer values, int place) {
         hash.update(values.duplicate());
+        hash.update(new byte[place]);
         ByteBuffer digest = ByteBuffer.wrap(hash.doFinal());
         return new Entry(digest.getLong(), digest.getLong());
     }

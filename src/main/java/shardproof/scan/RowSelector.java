@@ -1,5 +1,6 @@
 package shardproof.scan;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -36,8 +37,8 @@ final class RowSelector {
 
     private final int tenant;
 
-    /** The matched columns, and then the redacted ones. A list knows by these that a row still has its former values. */
-    private final int[] withRedacted;
+    /** A list knows the former value of each of these columns by itself, since they may be redacted one after the other. */
+    private final int[] redacted;
     /** The encodings of each line's values, one after the other. */
     private final Set<ByteBuffer> lines = new HashSet<>();
     /** By column, the values that the lines give it. */
@@ -60,8 +61,7 @@ final class RowSelector {
         Selection selection = selector.selection();
         matched = selection.columns().stream().mapToInt(indexes::get).toArray();
         tenant = list == null ? -1 : requireNonNull(indexes.get(list.tenantColumn()));
-        withRedacted = Ints.concat(
-                matched, selection.redacted().stream().mapToInt(indexes::get).toArray());
+        redacted = selection.redacted().stream().mapToInt(indexes::get).toArray();
         for (List<String> line : selection.lines()) {
             encoder.clear();
             for (int field = 0; field < matched.length; field++) {
@@ -123,7 +123,7 @@ final class RowSelector {
 
     boolean selects(RowReader.Batch batch, int row) throws FileFault {
         if (list != null) {
-            return list.mayHave(encode(batch, row, tenant)) && list.has(encode(batch, row, matched));
+            return list.mayHave(encode(batch, row, tenant)) && list.has(list.entryOf(encode(batch, row, matched)));
         }
         if (before != null
                 && !before.contains(encode(batch, row, before.column()).array(), 0)) {
@@ -135,10 +135,10 @@ final class RowSelector {
     /** Whether a selected row is not yet as the erasure leaves it. */
     boolean changes(RowReader.Batch batch, int row) throws FileFault {
         if (list != null) {
-            return redactions.isEmpty() || list.has(encode(batch, row, withRedacted));
+            return redactions.isEmpty() || hasFormerValues(list, batch, row);
         }
-        for (Map.Entry<Integer, byte[]> redaction : redactions.entrySet()) {
-            if (!encode(batch, row, redaction.getKey()).equals(ByteBuffer.wrap(redaction.getValue()))) {
+        for (int column : redactions.keySet()) {
+            if (!isRedacted(batch, row, column)) {
                 return true;
             }
         }
@@ -148,12 +148,36 @@ final class RowSelector {
     /** What its list has to hold of a row. */
     Eraser.Listed listed(RowReader.Batch batch, int row, boolean changes) throws FileFault {
         RowList own = requireNonNull(list);
-        RowList.Entry identity = own.entryOf(encode(batch, row, matched));
-        List<RowList.Entry> entries = changes && !redactions.isEmpty()
-                ? List.of(identity, own.entryOf(encode(batch, row, withRedacted)))
-                : List.of(identity);
+        List<RowList.Entry> entries = new ArrayList<>(List.of(own.entryOf(encode(batch, row, matched))));
+        for (int place = 0; changes && place < redacted.length; place++) {
+            if (!isRedacted(batch, row, redacted[place])) {
+                entries.add(entryOfValue(own, batch, row, place));
+            }
+        }
         int mark = own.markOf(encode(batch, row, tenant));
         return new Eraser.Listed(entries, ByteBuffer.wrap(encoder.toByteArray()), mark, changes);
+    }
+
+    /** Whether some redacted columns still have their listed values, and all others the new ones. A third value is damage. */
+    private boolean hasFormerValues(RowList own, RowReader.Batch batch, int row) throws FileFault {
+        boolean any = false;
+        for (int place = 0; place < redacted.length; place++) {
+            if (!isRedacted(batch, row, redacted[place])) {
+                if (!own.has(entryOfValue(own, batch, row, place))) {
+                    return false;
+                }
+                any = true;
+            }
+        }
+        return any;
+    }
+
+    private boolean isRedacted(RowReader.Batch batch, int row, int column) throws FileFault {
+        return encode(batch, row, column).equals(ByteBuffer.wrap(requireNonNull(redactions.get(column))));
+    }
+
+    private RowList.Entry entryOfValue(RowList own, RowReader.Batch batch, int row, int place) throws FileFault {
+        return own.entryOf(encode(batch, row, Ints.concat(matched, new int[] {redacted[place]})), place);
     }
 
     private ByteBuffer encode(RowReader.Batch batch, int row, int... columns) throws FileFault {

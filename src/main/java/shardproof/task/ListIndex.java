@@ -35,7 +35,7 @@ public record ListIndex(List<Section> sections) {
     }
 
     /**
-     * An object in the evidence with sorted entries of {@link #ENTRY_BYTES} each. A deleted row has one, and a redacted row up to two.
+     * An object in the evidence with sorted entries of {@link #ENTRY_BYTES} each. A row has one, and one more for each value that is to be redacted.
      *
      * @param rows by shard, how many rows are to change
      * @param tenants short keyed hashes of the rows' tenants; null if they are many
