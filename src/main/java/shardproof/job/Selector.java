@@ -1,5 +1,8 @@
 package shardproof.job;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.ImmutableSortedMap;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
@@ -20,6 +23,7 @@ import shardproof.row.Column;
  * @param salt random, so that nobody can guess the values from the name under which this is stored
  * @param named the jobs that the operator has named, the announcing one among them
  * @param sharing the other jobs that read files of the announcing one, so that a stored name means the same column to both
+ * @param folders by name, the top folder of the archive of each job that lists its own rows. A list keeps only those of other archives.
  * @param byRange whether some jobs read the columns of the same files differently. Each then counts only the rows in its range.
  */
 public record Selector(
@@ -30,10 +34,12 @@ public record Selector(
         String salt,
         List<String> named,
         List<String> sharing,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> folders,
         boolean byRange) {
     public Selector {
         named = List.copyOf(requireNonNullElse(named, List.of()));
         sharing = List.copyOf(requireNonNullElse(sharing, List.of()));
+        folders = ImmutableSortedMap.copyOf(requireNonNullElse(folders, Map.<String, String>of()));
     }
 
     public static Selector of(Selection selection, Job job, String salt) {
@@ -48,15 +54,20 @@ public record Selector(
                 salt,
                 List.of(job.name()),
                 List.of(),
+                Map.of(),
                 false);
     }
 
     public Selector among(List<String> namedJobs, List<String> sharingJobs) {
-        return new Selector(selection, columns, optional, settings, salt, namedJobs, sharingJobs, byRange);
+        return new Selector(selection, columns, optional, settings, salt, namedJobs, sharingJobs, folders, byRange);
+    }
+
+    public Selector withFolders(Map<String, String> others) {
+        return new Selector(selection, columns, optional, settings, salt, named, sharing, others, byRange);
     }
 
     public Selector withByRange(boolean other) {
-        return new Selector(selection, columns, optional, settings, salt, named, sharing, other);
+        return new Selector(selection, columns, optional, settings, salt, named, sharing, folders, other);
     }
 
     /** The same for a job's archive: each column that the job compares is read with that job's names, unit, NULL and default. */
@@ -74,7 +85,7 @@ public record Selector(
             side = side.plusColumns(
                     (theirs == null ? settings : job.archiveSettings()).renamed(Map.of(model.name(), own.name())));
         }
-        return new Selector(selection, read, mayLack, side, salt, named, sharing, byRange);
+        return new Selector(selection, read, mayLack, side, salt, named, sharing, folders, byRange);
     }
 
     /**
@@ -112,14 +123,19 @@ public record Selector(
                 "",
                 only,
                 isReadByName(job) ? List.of() : only,
+                Maps.filterValues(folders, folder -> !isArchiveOf(job, folder)),
                 byRange);
     }
 
-    /** Whether it was made for the job, or the job compares each of these columns. */
+    /**
+     * Whether a list's rows are known in a job's files. They are if it was made for the job, or the job compares each of these columns. But
+     * the archive of another of the erasure's jobs has its own list, and equal keys there are those of other rows.
+     */
     public boolean findsIn(Job job, List<String> names) {
         return named.contains(job.name())
-                || names.stream()
-                        .allMatch(name -> counterpart(column(name), job).isPresent());
+                || (!folders.containsKey(job.name())
+                        && folders.values().stream().noneMatch(folder -> isArchiveOf(job, folder))
+                        && names.stream().allMatch(name -> counterpart(column(name), job).isPresent()));
     }
 
     /**
@@ -174,6 +190,10 @@ public record Selector(
         return (byName ? Stream.concat(namesake, stored) : Stream.concat(stored, namesake))
                 .findFirst()
                 .filter(other -> other.typeText().equals(own.typeText()));
+    }
+
+    private static boolean isArchiveOf(Job job, String folder) {
+        return Locations.overlap(folder, Locations.topFolder(job.archivePath()));
     }
 
     private boolean isReadByName(Job job) {

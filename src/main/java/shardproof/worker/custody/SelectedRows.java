@@ -1,5 +1,6 @@
 package shardproof.worker.custody;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import java.io.IOException;
@@ -46,6 +47,9 @@ final class SelectedRows implements AutoCloseable {
 
     private final Set<String> met = new TreeSet<>();
     private final Set<String> exceeded = new TreeSet<>();
+    /** The ids of the pick's erasures, even of those that have listed no row of this job. */
+    private final Set<String> applied;
+
     private final int firstAdded;
     private final Eraser narrow;
     private final Eraser wide;
@@ -59,6 +63,7 @@ final class SelectedRows implements AutoCloseable {
     SelectedRows(TaskContext context, Job layout, ProofTask.Pick pick, List<StoredSelector> added) throws IOException {
         erasures = new ErasureRules(context, layout);
         erasures.add(pick.erased());
+        applied = Set.copyOf(Lists.transform(pick.erased(), StoredSelector::erasure));
         firstAdded = erasures.rules.size();
         erasures.add(added);
         IntStream.range(0, erasures.rules.size())
@@ -95,7 +100,7 @@ final class SelectedRows implements AutoCloseable {
             count(fate, counting ? fates.count(fate) : 0, false);
             Set<String> sharing = idsOf(fate.selecting(), index -> !isAdded(index));
             met.addAll(sharing);
-            exceeded.addAll(Sets.difference(Set.copyOf(erasures.ids.subList(0, firstAdded)), sharing));
+            exceeded.addAll(Sets.difference(applied, sharing));
             if (picked != null
                     && (fate.changing().stream().anyMatch(this::isAdded)
                             || !Collections.disjoint(fate.selecting(), byRange))) {

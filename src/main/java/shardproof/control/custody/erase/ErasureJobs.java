@@ -1,5 +1,8 @@
 package shardproof.control.custody.erase;
 
+import shardproof.job.Locations;
+import java.util.stream.Collectors;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
@@ -70,10 +73,14 @@ record ErasureJobs(List<JobState> all, List<String> similar, Selector selector) 
                 all.add(other);
             }
         }
+        Map<String, String> folders = all.stream()
+                .filter(job -> !MoveRule.isVacated(job.job(), job.custody(), ledger.custodies()))
+                .map(JobState::job)
+                .collect(Collectors.toMap(Job::name, job -> Locations.topFolder(job.archivePath())));
         return new ErasureJobs(
                 all,
                 namesOf(similar),
-                selector.withByRange(all.stream()
+                selector.withFolders(folders).withByRange(all.stream()
                         .anyMatch(one -> Stream.concat(all.stream(), similar.stream())
                                 .anyMatch(other -> !homeOf(one).isApartFrom(homeOf(other))
                                         && !(selector.appliesTo(other.job()) && readAlike(selector, one, other))))));
