@@ -184,10 +184,14 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
             return completedFuture(new Reply.Acted(null, null, Statements.record(act), null));
         }
         caller.requireWaiting();
+        // A gate whose entry is still on its way may build on an erasure, which then cannot be withdrawn.
+        Long fence = act.type() == Act.Type.WITHDRAW && ledger.knowsAct(act.obligations().getFirst())
+                ? ledger.fence().obligations()
+                : null;
         return new Appender(environment, log)
-                .append(Entry.of(new CustodyCommand.End(act, List.of())))
+                .append(Entry.of(new CustodyCommand.End(act, List.of(), fence)))
                 .thenCompose(outcome -> outcome.effect() == Outcome.Effect.UNMET
-                        // Another act has ended some of them meanwhile.
+                        // Another act has ended some of them meanwhile, or a gate has passed.
                         ? end(caller, request, name)
                         : finish(caller, act));
     }

@@ -87,9 +87,14 @@ public sealed interface CustodyCommand extends Command
      * Withdraws or retires obligations, also those of a forgotten job. It changes nothing unless the act can end them all.
      *
      * @param voids the verdicts that rested on them
+     * @param obligations if the act may only be recorded as long as no gate has passed, the {@link Fence#obligations} that its rule saw
      */
     @JsonTypeName("End")
-    record End(Act act, List<Listed> voids) implements CustodyCommand {}
+    record End(Act act, List<Listed> voids, @Nullable Long obligations) implements CustodyCommand {
+        public End(Act act, List<Listed> voids) {
+            this(act, voids, null);
+        }
+    }
 
     /**
      * Records an audit that has ended, once for each id.

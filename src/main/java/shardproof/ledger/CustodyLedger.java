@@ -234,6 +234,7 @@ final class CustodyLedger {
     private Outcome end(CustodyCommand.End command) {
         Act act = command.act();
         if (act.obligations().isEmpty()
+                || (command.obligations() != null && command.obligations() != fence.obligations())
                 || !act.obligations().stream().allMatch(id -> canEnd(act, find(id)) || canEndErasure(act, id))) {
             return Outcome.UNMET;
         }

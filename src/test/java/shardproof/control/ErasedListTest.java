@@ -1,5 +1,14 @@
 package shardproof.control;
 
+import shardproof.worker.Worker;
+import shardproof.log.Log;
+import shardproof.job.Selection;
+import shardproof.api.Api;
+import java.util.function.UnaryOperator;
+import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 
@@ -98,6 +107,98 @@ class ErasedListTest extends OnErasures {
         site.write(archive(3), Row.altered(3));
 
         assertThat(finding()).isEqualTo("0 released-rows-differ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoColumnsAreRedactedOneAfterTheOther(boolean owed) throws Exception {
+        int tenant = owed ? 3 : 6;
+        if (owed) {
+            releaseAll();
+        } else {
+            certifyAndDropTheSource();
+            site.write(archive(tenant), Row.all(tenant));
+        }
+        var set = List.of(new Selection.Value("title", "x"), new Selection.Value("body", null));
+        erase(new Selection(List.of("workspace"), tenants(tenant).lines(), null, set));
+
+        rewrite(tenant, row -> row.withBody(null));
+        passes(3);
+        rewrite(tenant, row -> new Row(tenant, row.id(), "x", row.body()));
+        passes(3);
+        if (owed) {
+            rewrite(tenant, row -> new Row(tenant, row.id(), row.body(), null));
+            assertThat(finding()).isEqualTo("0 released-rows-differ");
+        }
+        rewrite(tenant, row -> new Row(tenant, row.id(), "x", null));
+        passes();
+
+        rewrite(tenant, row -> row.withBody(null));
+        assertThat(finding()).isEqualTo("0 released-rows-differ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"open", "closed", "repeated"})
+    void aLateRowOfASiblingTableIsOwedAlthoughItHasAListedKey(String state) throws Exception {
+        releaseAll();
+        String sibling = Site.JOB.replace("notes", "sibling").replace("archive/", "other/");
+        site.write("job.yaml", sibling);
+        releaseInto("other", 0);
+        site.write("job.yaml", Site.JOB);
+        ActRecord erasure = recorded(askAmong(tenants(3), "sibling"));
+        if (state.equals("closed")) {
+            site.delete(archive(3));
+            audit();
+        }
+        site.write("job.yaml", sibling);
+        audit();
+
+        releaseInto("other", 3);
+        if (state.equals("repeated")) {
+            site.write("job.yaml", Site.JOB);
+            assertThat(recorded(askAmong(tenants(3), "sibling")).id()).isNotEqualTo(erasure.id());
+            site.write("job.yaml", sibling);
+        }
+        site.delete("other/workspace=3");
+
+        assertThat(finding()).isEqualTo(state.equals("repeated") ? "0 VERIFIED" : "0 released-rows-differ");
+    }
+
+    @Test
+    void aWithdrawalThatAGateOvertakesIsRefused() throws Exception {
+        var gate = new CompletableFuture<Void>();
+        var waiting = new AtomicBoolean();
+        UnaryOperator<Log> holdingBack = log -> new Log() {
+            @Override
+            public CompletableFuture<byte[]> append(byte[] entry) {
+                return new String(entry, UTF_8).contains("\"End\"") && !waiting.getAndSet(true)
+                        ? gate.thenCompose(_ -> log.append(entry))
+                        : log.append(entry);
+            }
+
+            @Override
+            public CompletableFuture<Void> barrier() {
+                return log.barrier();
+            }
+        };
+        try (var leader = new LoneLeader(site, site.store, site.path("work") + "/", holdingBack)) {
+            Api api = new DirectApi(leader.control, request -> request);
+            site.use(api);
+            try (var _ = Worker.start("worker", api, site.store, site.path("spool"), 2)) {
+                releaseAll();
+                ActRecord mistake = erase(tenants(3));
+                site.write(archive(3), Row.range(3, 2, 3));
+                writeLate(0, 4);
+                var withdrawn = CompletableFuture.supplyAsync(() -> withdraw(mistake), Thread::startVirtualThread);
+                Site.await(waiting::get);
+
+                releaseAll();
+                gate.complete(null);
+
+                assertThat(withdrawn.join().code()).isEqualTo(Code.OBLIGATION_RELEASED);
+                passes(2);
+            }
+        }
     }
 
     @Test
@@ -210,6 +311,18 @@ class ErasedListTest extends OnErasures {
         releaseAll();
 
         assertThat(site.counter(counter)).isEqualTo(before).isPositive();
+    }
+
+    private void rewrite(int tenant, Function<Row, Row> change) throws IOException {
+        site.write(archive(tenant), Row.all(tenant).stream().map(change).toList());
+    }
+
+    private void releaseInto(String archive, int tenant) throws IOException {
+        site.write(Site.source(tenant), Row.all(tenant));
+        site.write(archive + "/workspace=" + tenant + "/part.parquet", Row.all(tenant));
+        site.verify(0);
+        assertThat(site.deletable(0)).hasSize(1);
+        site.delete("source");
     }
 
     private void certifyAndDropTheSource() throws IOException {

@@ -1,5 +1,7 @@
 package shardproof.control;
 
+import shardproof.log.Log;
+import java.util.function.UnaryOperator;
 import java.io.IOException;
 import java.time.Duration;
 import shardproof.ledger.Ledger;
@@ -17,9 +19,14 @@ final class LoneLeader implements AutoCloseable {
     }
 
     LoneLeader(Site site, Store store, String work) throws IOException {
+        this(site, store, work, UnaryOperator.identity());
+    }
+
+    /** The leader sees its log through {@code view}. */
+    LoneLeader(Site site, Store store, String work, UnaryOperator<Log> view) throws IOException {
         Ledger ledger = new Ledger();
         log = LocalLog.open(site.path("ledger"), ledger);
-        control = ControlService.start(ledger, log, store, work, Duration.ZERO);
+        control = ControlService.start(ledger, view.apply(log), store, work, Duration.ZERO);
     }
 
     @Override

@@ -80,7 +80,7 @@ class LedgerGuardsTest {
                         "PinPlaces[job, revision, places]",
                         "Owe[job, shards, fence, stamp, waiver, moved, voids, cautions, keeps]",
                         "Prove[job, revision, proofs]",
-                        "End[act, voids]",
+                        "End[act, voids, obligations]",
                         "StageSelector[folder]",
                         "KeepDoubts[doubts]",
                         "Subtract[obligations, act, opened, jobs, remainders, outdated, again, relisted, stamp]",
