@@ -58,6 +58,19 @@ class FormerErasuresTest {
     }
 
     @Test
+    void itGetsNoListWhileAPartOfTheArchiveIsMissing() throws IOException {
+        open("half-done");
+        site.delete("archive/5-");
+        site.delete("archive/2-");
+        assertThat(Site.verdicts(site.audit())).containsExactly(Verdict.MISMATCH);
+
+        site.put("archive", 2, 5);
+
+        assertThat(passes().erasures().getFirst().rowsLeft()).isEqualTo(3);
+        assertThat(selections()).isEmpty();
+    }
+
+    @Test
     void itCanStillBeWithdrawn() throws IOException {
         open("half-done");
 
@@ -95,6 +108,16 @@ class FormerErasuresTest {
         passes();
         site.delete("archive/5-late");
         assertThat(Site.verdicts(site.audit())).containsExactly(Verdict.MISMATCH);
+    }
+
+    @Test
+    void theWithdrawalOfSuchARepeatNamesTheErasureThatHasEndedOtherwise() throws IOException {
+        open("repeated");
+        List<String> ids =
+                passes().erasures().stream().map(JobStatus.OpenErasure::id).toList();
+        site.service.call(new Request.Retire(null, List.of(), List.of(ids.getFirst()), "it is lost", false));
+
+        assertThat(withdraw(List.of(ids.getLast())).warnings()).singleElement().asString().contains(ids.getFirst());
     }
 
     @ParameterizedTest

@@ -1,5 +1,8 @@
 package shardproof.control.custody.erase;
 
+import shardproof.rules.custody.MoveRule;
+import shardproof.rules.custody.Erasure;
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -85,13 +88,17 @@ record RowLists(ScannedArchive scanned) {
                         .thenRun(() -> {}));
     }
 
-    /** Gives each of the job's erasures from before ledger format 12 a list of the rows that it has yet to take, unless its selection is lost. */
-    CompletableFuture<?> upgrade() {
+    /**
+     * Gives each of the job's erasures from before ledger format 12 a list of the rows that it has yet to take, unless its selection is lost.
+     * The list replaces the selection for good, so it waits for an archive that is {@code whole}, and has not been left for another.
+     */
+    CompletableFuture<?> upgrade(Predicate<Erasure> whole) {
         JobState job = scanned.session().state();
         var log = new ErasureLog(scanned.session());
         return Futures.inTurn(
                 job.custody().erasures().stream()
-                        .filter(open -> open.selector().list() == null)
+                        .filter(open -> open.selector().list() == null && whole.test(open))
+                        .filter(_ -> !MoveRule.isVacated(job.job(), job.custody(), scanned.session().ledger.custodies()))
                         .toList(),
                 open -> {
                     String key = requireNonNullElse(scanned.session().ledger.find(open.job()), job)
