@@ -185,7 +185,8 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
         }
         caller.requireWaiting();
         // A gate whose entry is still on its way may build on an erasure, which then cannot be withdrawn.
-        Long fence = act.type() == Act.Type.WITHDRAW && ledger.knowsAct(act.obligations().getFirst())
+        Long fence = act.type() == Act.Type.WITHDRAW
+                        && ledger.knowsAct(act.obligations().getFirst())
                 ? ledger.fence().obligations()
                 : null;
         return new Appender(environment, log)

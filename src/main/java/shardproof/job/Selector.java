@@ -1,10 +1,10 @@
 package shardproof.job;
 
-import com.google.common.collect.Maps;
-import com.google.common.collect.ImmutableSortedMap;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -135,7 +135,8 @@ public record Selector(
         return named.contains(job.name())
                 || (!folders.containsKey(job.name())
                         && folders.values().stream().noneMatch(folder -> isArchiveOf(job, folder))
-                        && names.stream().allMatch(name -> counterpart(column(name), job).isPresent()));
+                        && names.stream()
+                                .allMatch(name -> counterpart(column(name), job).isPresent()));
     }
 
     /**

@@ -1,10 +1,10 @@
 package shardproof.scan;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;

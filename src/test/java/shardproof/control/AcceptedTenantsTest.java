@@ -143,6 +143,30 @@ class AcceptedTenantsTest extends OnErasures {
         passes();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"sound", "further row", "altered row", "missing row", "doubled row"})
+    void aWholeExportPassesBesideAcceptedRowsAndNoOthers(String archived) throws Exception {
+        site.verify();
+        site.check(0, null);
+        passes();
+        site.write(Site.archive(3) + "-9", Row.range(3, 9, 9));
+        site.write(Site.archive(3), Row.range(3, 2, 3));
+        gone(3);
+
+        site.write(
+                Site.archive(3) + "-1",
+                switch (archived) {
+                    case "further row" -> List.of(Row.of(3, 1), Row.of(3, 8));
+                    case "altered row" -> List.of(Row.of(3, 1).withBody("other"));
+                    case "missing row" -> List.of(Row.of(3, 8));
+                    case "doubled row" -> List.of(Row.of(3, 1), Row.of(3, 9));
+                    default -> List.of(Row.of(3, 1));
+                });
+
+        assertThat(Site.verdicts(site.verify()).getFirst())
+                .isEqualTo(archived.equals("sound") ? Verdict.VERIFIED : Verdict.MISMATCH);
+    }
+
     @Test
     @KnownBug("accepted late rows are not found once they share a file with still later ones")
     void aTopUpOutlastsTheCompactionOfAcceptedLateRows() throws Exception {

@@ -1,13 +1,5 @@
 package shardproof.control;
 
-import shardproof.worker.Worker;
-import shardproof.log.Log;
-import shardproof.job.Selection;
-import shardproof.api.Api;
-import java.util.function.UnaryOperator;
-import java.util.function.Function;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
@@ -16,16 +8,24 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.Api;
 import shardproof.api.JobStatus;
 import shardproof.certificate.ActRecord;
 import shardproof.common.Code;
+import shardproof.job.Selection;
+import shardproof.log.Log;
 import shardproof.reconcile.Verdict;
 import shardproof.task.ErasureTask;
 import shardproof.task.Task;
+import shardproof.worker.Worker;
 
 /** An erasure frees just the rows that it has read, and its list knows them again. */
 class ErasedListTest extends OnErasures {

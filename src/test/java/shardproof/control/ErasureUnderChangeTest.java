@@ -164,7 +164,7 @@ class ErasureUnderChangeTest extends OnErasures {
 
         site.delete("moved/workspace=3");
 
-        assertThat(audit().lastAudit().passed()).isTrue();
+        passes(0);
         site.write("job.yaml", moved);
         passes();
     }

@@ -117,7 +117,10 @@ class FormerErasuresTest {
                 passes().erasures().stream().map(JobStatus.OpenErasure::id).toList();
         site.service.call(new Request.Retire(null, List.of(), List.of(ids.getFirst()), "it is lost", false));
 
-        assertThat(withdraw(List.of(ids.getLast())).warnings()).singleElement().asString().contains(ids.getFirst());
+        assertThat(withdraw(List.of(ids.getLast())).warnings())
+                .singleElement()
+                .asString()
+                .contains(ids.getFirst());
     }
 
     @ParameterizedTest

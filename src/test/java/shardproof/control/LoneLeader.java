@@ -1,10 +1,10 @@
 package shardproof.control;
 
-import shardproof.log.Log;
-import java.util.function.UnaryOperator;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.function.UnaryOperator;
 import shardproof.ledger.Ledger;
+import shardproof.log.Log;
 import shardproof.log.local.LocalLog;
 import shardproof.store.Store;
 

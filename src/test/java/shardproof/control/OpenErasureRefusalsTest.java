@@ -7,7 +7,11 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import shardproof.certificate.ActRecord;
 import shardproof.common.KnownBug;
+import shardproof.format.TestColumn;
+import shardproof.format.TestFile;
+import shardproof.reconcile.Verdict;
 
 /** Sound acts and archives that are still refused. */
 class OpenErasureRefusalsTest extends OnErasures {
@@ -40,6 +44,38 @@ class OpenErasureRefusalsTest extends OnErasures {
         site.delete(archive(3));
 
         assertThat(new Auditor(site).findings()).isEqualTo(PASSED);
+    }
+
+    @Test
+    @KnownBug("a closed list stops every verdict once the files have lost a column that selected its rows")
+    void aColumnThatHasSelectedRowsCanBeDropped() throws Exception {
+        dropTheColumnOfAClosedErasure();
+
+        assertThat(Site.verdicts(site.verify())).containsOnly(Verdict.VERIFIED);
+    }
+
+    @Test
+    void itCanOnceTheListIsRetired() throws Exception {
+        ActRecord erasure = dropTheColumnOfAClosedErasure();
+        site.verify();
+
+        recorded(retire(erasure));
+
+        assertThat(Site.verdicts(site.verify())).containsOnly(Verdict.VERIFIED);
+    }
+
+    private ActRecord dropTheColumnOfAClosedErasure() throws IOException {
+        site.verify();
+        ActRecord erasure = erase(matching("body", "body 3/1"));
+        site.writeBoth(3, Row.range(3, 2, 3));
+        site.verify();
+        for (long workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            byte[] file = new TestFile(TestColumn.longs("workspace", workspace), TestColumn.longs("id", 2L)).bytes();
+            site.write(Site.source((int) workspace), file);
+            site.write(archive((int) workspace), file);
+        }
+        site.write("job.yaml", Site.JOB.replace(", title: string, body: string", ""));
+        return erasure;
     }
 
     /** Leaves one file, with these rows of workspace 3 and all of the others. */

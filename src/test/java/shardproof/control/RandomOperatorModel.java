@@ -387,9 +387,21 @@ final class RandomOperatorModel {
                             .toList();
                     boolean fits = (!later.isEmpty() || rowsOf(source).stream().anyMatch(row -> !job.inRange(row)))
                             && rest.size() + later.size() == archived.size();
-                    return verdicts.get(List.of(job.name(), shard)).stream()
-                            .filter(base -> fits && erased.leave(job, base, rest))
-                            .<Multiset<Content>>map(base -> HashMultiset.create(Iterables.concat(base, later)));
+                    Set<Multiset<Content>> bases = fits ? verdicts.get(List.of(job.name(), shard)) : Set.of();
+                    // No export has accepted rows, so one that repeats owed rows passes if all that it lacks is owed
+                    // too.
+                    boolean besideAccepted = rest.stream().anyMatch(row -> erased.accepts(job, row));
+                    return bases.stream().flatMap(base -> {
+                        if (erased.leave(job, base, rest)) {
+                            return Stream.of(HashMultiset.create(Iterables.concat(base, later)));
+                        }
+                        List<Content> others = base.stream()
+                                .filter(row -> !later.contains(row))
+                                .toList();
+                        return besideAccepted && erased.leave(job, others, rest)
+                                ? Stream.of(HashMultiset.create(Iterables.concat(others, later)))
+                                : Stream.<Multiset<Content>>empty();
+                    });
                 })
                 .toList();
     }

@@ -169,6 +169,14 @@ class RandomOperatorTest {
     }
 
     @Test
+    void aWholeExportPassesBesideAnAcceptedRow() {
+        String steps =
+                "RELEASE 0 103, CERTIFY 0 102, LATE_ROW 1 26, ACCEPT_GONE 4 104, FOLLOW_ADVICE 0 44, UNDO_ERASURES 2 43";
+
+        assertThat(failure(RandomOperatorStep.parse(steps), new HashMap<>())).isNull();
+    }
+
+    @Test
     void anErasureFollowsAnAcceptedLossBesideALateRow() {
         String steps = "MAP 2 87, MAP 2 21, EXPORT 4 109, TOP_UP 4 85, ACCEPT_GONE 0 40, LATE_ROW 0 74, ERASE 4 64";
 

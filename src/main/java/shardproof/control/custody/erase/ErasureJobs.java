@@ -1,18 +1,18 @@
 package shardproof.control.custody.erase;
 
-import shardproof.job.Locations;
-import java.util.stream.Collectors;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import shardproof.api.Request;
 import shardproof.common.BadInputException;
 import shardproof.job.Job;
+import shardproof.job.Locations;
 import shardproof.job.Selector;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
@@ -80,10 +80,12 @@ record ErasureJobs(List<JobState> all, List<String> similar, Selector selector) 
         return new ErasureJobs(
                 all,
                 namesOf(similar),
-                selector.withFolders(folders).withByRange(all.stream()
-                        .anyMatch(one -> Stream.concat(all.stream(), similar.stream())
-                                .anyMatch(other -> !homeOf(one).isApartFrom(homeOf(other))
-                                        && !(selector.appliesTo(other.job()) && readAlike(selector, one, other))))));
+                selector.withFolders(folders)
+                        .withByRange(all.stream()
+                                .anyMatch(one -> Stream.concat(all.stream(), similar.stream())
+                                        .anyMatch(other -> !homeOf(one).isApartFrom(homeOf(other))
+                                                && !(selector.appliesTo(other.job())
+                                                        && readAlike(selector, one, other))))));
     }
 
     List<String> names() {

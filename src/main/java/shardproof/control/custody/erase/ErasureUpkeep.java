@@ -74,7 +74,7 @@ public final class ErasureUpkeep {
                                 .thenCompose(
                                         finished -> Futures.each(seenWhole(found), job -> note(job, found, finished))
                                                 .thenCompose(notes -> log.finish(notes, finished)))
-                        .thenCompose(done -> new RowLists(scanned).upgrade(open -> isAllThere(open, found)))))
+                                .thenCompose(done -> new RowLists(scanned).upgrade(open -> isAllThere(open, found)))))
                 .thenCompose(done -> new RowLists(scanned).fold())
                 .thenRun(() -> {});
     }

@@ -1,8 +1,5 @@
 package shardproof.control.custody.erase;
 
-import shardproof.rules.custody.MoveRule;
-import shardproof.rules.custody.Erasure;
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -14,6 +11,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import shardproof.control.custody.proof.ScannedArchive;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailures;
@@ -22,6 +20,8 @@ import shardproof.job.FileRole;
 import shardproof.ledger.ErasureCommand;
 import shardproof.ledger.JobState;
 import shardproof.rules.custody.ClosedLists;
+import shardproof.rules.custody.Erasure;
+import shardproof.rules.custody.MoveRule;
 import shardproof.task.ErasedList;
 import shardproof.task.ErasureTask;
 import shardproof.task.ListIndex;
@@ -98,7 +98,10 @@ record RowLists(ScannedArchive scanned) {
         return Futures.inTurn(
                 job.custody().erasures().stream()
                         .filter(open -> open.selector().list() == null && whole.test(open))
-                        .filter(_ -> !MoveRule.isVacated(job.job(), job.custody(), scanned.session().ledger.custodies()))
+                        .filter(_ -> !MoveRule.isVacated(
+                                job.job(),
+                                job.custody(),
+                                scanned.session().ledger.custodies()))
                         .toList(),
                 open -> {
                     String key = requireNonNullElse(scanned.session().ledger.find(open.job()), job)
