@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import shardproof.api.Checkpoint;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.Role;
@@ -29,6 +31,9 @@ import shardproof.cluster.ClusterFile.Node;
 @Tag("slow")
 @Timeout(300)
 class OperationsTest {
+    private static final Checkpoint.Comparison SUPERSEDED =
+            new Checkpoint.Comparison(Checkpoint.Standing.SUPERSEDED, List.of(), List.of());
+
     private static final Request.Overview OVERVIEW = new Request.Overview();
 
     @TempDir
@@ -91,7 +96,11 @@ class OperationsTest {
     void aCommandWorksThroughAPortThatIsForwardedToAFollower() throws Exception {
         try (var controls = new FakeControls(temporary.resolve("credentials"));
                 var forwarded = new Cable(URI.create(controls.url(2)).getPort())) {
-            controls.answer = new SampleJob();
+            var sample = new SampleJob();
+            var first = new Checkpoint("7f3a", 0, 0, List.of(), List.of(), "");
+            controls.answer = request -> request instanceof Request.Checkpoints(List<Checkpoint> seen)
+                    ? new Checkpoint.Compared(first, Collections.nCopies(seen.size(), SUPERSEDED), false)
+                    : sample.apply(request);
             controls.advertised = List.of();
             ProcessBuilder status = Result.process(
                     temporary, Path.of("shardproof").toAbsolutePath(), "status", job(), "--server", forwarded.url());

@@ -6,9 +6,12 @@ import static shardproof.reconcile.Verdict.VERIFIED;
 import static shardproof.reconcile.Verdict.VOID;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -53,6 +56,7 @@ class RecoveryTest extends OnSite {
                     .expect(0);
 
             assertThat(verdicts(site.status())).containsOnly(VOID);
+            giveUpTheForgottenCertificate(cluster, remembered);
             assertThat(gate(cluster, "release", remembered).expect(1).err()).contains("is void", "recovered: fire");
             Path current = certify(cluster, "current.json");
             for (Path old : List.of(remembered, forgotten)) {
@@ -60,6 +64,17 @@ class RecoveryTest extends OnSite {
             }
             gate(cluster, "release", current).expect(0);
         }
+    }
+
+    /** This account has seen it, and has no bundle, so it passes no gate until it deletes the checkpoint that it is told to. */
+    private static void giveUpTheForgottenCertificate(TestCluster cluster, Path certificate)
+            throws IOException, InterruptedException {
+        Result refused = gate(cluster, "release", certificate).expect(3);
+        assertThat(refused.out()).isEmpty();
+        Matcher advice = Pattern.compile("restore the latest bundle of notes.* delete (.+) to go on")
+                .matcher(refused.err());
+        assertThat(advice.find()).as(refused.err()).isTrue();
+        Files.delete(Path.of(advice.group(1)));
     }
 
     private Path certify(TestCluster cluster, String name) throws IOException, InterruptedException {
