@@ -113,7 +113,9 @@ class Estate:
         sound: list[int] = [each.size for name, each in self._templates.items() if not name.startswith("damaged")]
         return len(self) * sum(sound) // len(sound)
 
-    def job(self, name: str, places: list[str]) -> str:
+    def job(self, name: str, places: list[str], workers: int) -> str:
+        # A lone worker releases nothing without it. Larger fleets are measured with the gate's second listing.
+        one_store = ["one-store"] if workers == 1 else []
         return json.dumps(
             {
                 "name": name,
@@ -124,13 +126,14 @@ class Estate:
                     "path": f"s3://{BUCKET}/source/shard={{shard}}/",
                     "profile": PROFILE,
                     "at": places,
+                    "assume": one_store,
                     "shards": {str(shard): {"rows": self._rows(shard)} for shard in range(len(self._shards))},
                 },
                 "archive": {
                     "path": f"s3://{BUCKET}/archive/workspace={{workspace_id:07}}/",
                     "profile": PROFILE,
                     "at": places,
-                    "assume": "visible-expiry",
+                    "assume": ["visible-expiry", *one_store],
                 },
                 "offenderCap": OFFENDER_CAP,
             }

@@ -247,7 +247,7 @@ class Run:
     def job(self, name: str) -> str:
         if self.estate:
             hosts = dict.fromkeys(self.machine.controls + self.machine.workers)
-            return self.estate.job(name, [self.machine.estate_url(host) for host in hosts])
+            return self.estate.job(name, [self.machine.estate_url(host) for host in hosts], len(self.active))
         text = until("job.yaml", lambda: self.bucket.get(f"{self.data_set}/job.yaml"), 60)
         counts = until("counts.csv", lambda: self.bucket.get(f"{self.data_set}/counts.csv"), 60)
         (self.machine.folder / "counts.csv").write_text(counts)
