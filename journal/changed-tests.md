@@ -156,3 +156,27 @@ Session 1. `StatusPageTest` and `StatusPageOnClusterTest` match the service's se
 `AlarmsTest` matches the service's "Stop deleting the source", since the command line's own sentence is gone.
 
 Five tests of the advice, the banner and `explain` had never been seen to fail. Each did once its fix was undone by hand.
+
+## Tests that changed with erased lists, read by a second model
+
+Session 1. The reader had written none of them.
+
+| Test | Finding |
+|---|---|
+| `ErasureTest` | Stricter on stored values, bundles and late rows. Its cases of overlapping redactions follow the new rule. It allows one more read of the tenant's file, which is the real cost of a list. `ErasedListTest` replaces the case of a lost selector. |
+| `InterruptedActTest` | Nine methods went with twins, the week of grace, and redactions that overlap. But the code for twins and for such overlaps still serves ledgers of 0.8.0, and the warning about a closed twin had no test left. `FormerErasuresTest` now has one. The overlaps were only tried by hand, on a state that 0.8.0 wrote. |
+| `WithdrawnErasureTest` | **Weaker, as the product is.** Four tests withdrew an erasure across a top-up, and demanded an exact audit without an acceptance. They now demand the refusal, and accept the shard, after which their other assertions prove little. Nothing tested that the refusal holds beside a gate, and [it did not](bugs/gate-overtakes-withdrawal.md). |
+| `ReturnedRowsTest` | Stricter: three expected failures pass, and an `unaccounted` became a mismatch. The fourth now asserts that a hidden file closes an erasure and fails the audit once it shows. That is a limit, and no fix. |
+| `OutdatedRowsTest`, `SurplusRowsTest`, `TopUpDuringErasureTest`, `ChangedTableTest` | As strict or stricter. Each follows from the rule that an erasure frees only the rows that it has read, or refuses an erased row one step earlier. |
+| `RepeatedActTest`, `PartialRestoresTest` | The cases of a lost selector have successors for a lost list. The way out is `retire`, where it was a repeat. |
+| `ErasureUnderChangeTest` | It had stopped asserting which erasures are open. That is back. |
+| `OpenErasureRefusalsTest` | An expected failure went, whose first withdrawal is now refused. Its sound archive still has to be accepted, which the manual says. |
+| `EraseCommandTest` | `retire --id` now takes an erasure, so the test demands exit 2 only with `--kept-until`. |
+| The exact random operator | Stricter: it has no excuses left, and forbids every listed row. It allows a refused withdrawal only after a gate that left a listed row uncompared. |
+| The careless random operator | Stricter on which rows are freed, and on whole exports. It allows a refused withdrawal after any later gate, which is wider than the rule, but its step for top-ups demands the withdrawal if no row had gone. |
+
+Neither operator redacts two columns, or has two tables with equal keys. Each of those gaps hid a bug: [one](bugs/redaction-column-by-column.md), and [the other](bugs/list-frees-row-of-sibling-table.md).
+
+Seed -5327 of the careless operator failed, in 0.8.0 too: a checked shard's whole export was VERIFIED beside a late row that no export had. That is no wrong pass. `erase --gone` had made the row owed, and the archive held exactly
+the accepted rows and the exported ones, each once, which is a top-up. The model knew only top-ups that repeat no owed row. It now allows the others, but only beside an accepted row.
+`AcceptedTenantsTest` demands a mismatch there for a further, altered, missing or doubled row. Nobody else has read that change.

@@ -63,8 +63,7 @@ One run of each, side by side on a busy machine, listed all 2 million rows of an
 
 Each pass computes an HMAC for a row up to twice, and nothing has been tuned.
 
-**Limits.** Where every file mixes all shards, each task fetches the whole list. Statistics no longer skip row groups, but folders and scanned shards still skip files. Jobs that share an erasure share its list,
-so a row of one table can match the same key and selected values in another. The objects of a withdrawn or retired list are not removed.
+**Limits.** Where every file mixes all shards, each task fetches the whole list. Statistics no longer skip row groups, but folders and scanned shards still skip files. The objects of a withdrawn or retired list are not removed.
 
 ## What went, and what stayed
 
@@ -87,3 +86,12 @@ It played 900 sequences, and none passed a loss or an erased row. Five refused a
 erasure, and then compacted, blocks the next top-up. Its cause is not traced.
 
 The careless operator's 1,600 sequences lost no row, but found that the first form of rule 4 also refused an erasure that came after such a top-up.
+
+## What a tester found
+
+A second model found four bugs, all mended: [a sibling table's late row was freed](bugs/list-frees-row-of-sibling-table.md), [two columns could not be redacted in turn](bugs/redaction-column-by-column.md),
+[the upgrade listed unmounted rows](bugs/upgrade-lists-unmounted-archive.md), and [a gate could overtake a withdrawal](bugs/gate-overtakes-withdrawal.md). We had taken the first for a limit, but it let a loss pass. Two stay open.
+
+- A closed list reads the columns that selected its rows for good, so files without one are refused. 0.8.0 passed them. Only a job without a release can drop a column. Reading it as NULL would end the refusal, but a renamed column would then
+  switch the list off in silence, so the way out is `retire --id`.
+- A folded list has the id of its latest member. If two ledgers have folded different lists under one id, a restore keeps only one of them. This was read in `ClosedLists.union`, and not reproduced. It needs an erasure in each ledger before the restore.

@@ -288,6 +288,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A gate under way missed the withdrawal of an erasure](gate-misses-withdrawal.md)
 - [A gate passed after another table's archive was reported absent](gate-outlives-absent-archive.md)
 - [A gate released a last copy after an audit had reported the loss](gate-outlives-other-tables-loss.md)
+- [A gate could overtake the withdrawal of an erasure](gate-overtakes-withdrawal.md)
 - [A gate under way passed on tests that the ledger knew to be outdated](gate-passes-on-outdated-tests.md)
 - [Steady releases of one table starved another table's gate](gate-starved-by-other-table.md)
 - [The gate's time grew with shards times archive files](gate-time-grows-with-shards.md)
@@ -342,6 +343,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [Many late rows hid what an acceptance had given up](late-rows-hide-accepted-loss.md)
 - [A leader that may list the archive, but not ask when it expires](leader-may-not-ask-about-expiry.md)
 - [A command was recorded although its caller had left while its map was stored](leaver-recorded-after-its-map.md)
+- [An erasure's list freed a late row of a sibling table](list-frees-row-of-sibling-table.md)
 - [One listing exhausts the heap of a control node](listing-fills-heap.md)
 - [A live archive's gate said `try-again` for ever once scratch was lost](live-gate-stuck-after-scratch-loss.md)
 - [A live job passed a later wave on a scan that another job had contradicted](live-job-ignores-rot-before-its-verdict.md)
@@ -480,6 +482,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A backup became the archive without `--moved`](unmounted-home-looks-vacated.md) (**left open**)
 - [A bad sector in scratch hung `verify`](unreadable-scratch-hangs.md)
 - [An unsigned retired release displaced the signed one](unsigned-receipt-displaces-signed.md)
+- [The upgrade listed an erasure's rows while they were unmounted](upgrade-lists-unmounted-archive.md)
 - [A sound shard stayed PENDING for the size of its verdict](verdict-too-large-for-log.md)
 - [A waiver that named nothing later freed a last copy](waiver-covers-later-obligations.md)
 - [A waiver gave up last copies that no refusal had named](waiver-covers-unnamed-risk.md)
@@ -894,6 +897,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A job that 0.3.0 only verified blocks another's release](old-replica-job-blocks-release.md)
 - [A power loss emptied the files of `release --out`](out-files-empty-after-power-loss.md)
 - [An outage left a lone worker's word on expiry unconfirmed](outage-drops-leaders-expiry.md)
+- [A redaction of two columns could not be carried out column by column](redaction-column-by-column.md)
 - [One worker's word that the archive never expires was believed](replica-without-expiry-rule.md)
 - [A lock file that came and went had sound workers set aside](reused-name-blames-sound-workers.md)
 - [A rollback that takes the witness along hides a forgotten release](rollback-with-witness-forgets-release.md)
