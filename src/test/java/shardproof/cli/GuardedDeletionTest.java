@@ -44,6 +44,16 @@ class GuardedDeletionTest {
             grep shard=000 "$list" || true
             """;
 
+    /** Keeps all that the store answers. */
+    private static final String DELETE_ALL_BUT_OTHERS = """
+            aws s3 sync --quiet source "$TOP"
+            (cd source && find * -type f ! -name 'other*') |
+              jq -Rc '{path: (env.TOP + .), etag: "d41d8cd98f00b204e9800998ecf8427e", at: [env.AWS_ENDPOINT_URL]}' > list
+            aws() ( set -o pipefail; command aws "$@" | tee -a answers )
+            export -f aws
+            delete-released list
+            """;
+
     @TempDir
     Path root;
 
@@ -60,6 +70,14 @@ class GuardedDeletionTest {
     }
 
     @Test
+    void anObjectWithoutAPlaceIsNotDeleted() throws Exception {
+        Files.writeString(root.resolve("list"), "{\"path\": \"s3://bucket/a\", \"etag\": \"a\", \"at\": []}");
+
+        assertThat(Manual.bash("aws() { false; }; export -f aws; delete-released list", root, Map.of()).expect(2).err())
+                .contains("cannot tell s3://bucket/a from a copy");
+    }
+
+    @Test
     void aCallWithFurtherWordsDeletesNothing() throws Exception {
         assertThat(Manual.bash(GENERATE + RELEASE + """
                         delete-released "$list" --dry-run || echo $?
@@ -72,13 +90,16 @@ class GuardedDeletionTest {
                 .containsExactly("2", "2", "whole");
     }
 
-    @Test
-    void aMirrorKeepsItsFiles() throws Exception {
+    /** After the edit, the certificate names no place for the source. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "sed -i \"s#path: $TOP.*#&\\n  shards: {1: {path: '${TOP}shard=001/'}}#\" job.yaml; release 1"})
+    void aMirrorKeepsItsFiles(String edit) throws Exception {
         try (S3Server server = S3Server.minio();
                 S3Server mirror = S3Server.minio()) {
             Map<String, String> environment = environmentOf(server);
             mirror.environment().forEach((name, value) -> environment.put("MIRROR_" + name, value));
-            assertThat(Manual.bash(GENERATE + UPLOAD + RELEASE + """
+            assertThat(Manual.bash(GENERATE + UPLOAD + RELEASE + edit + """
+
                             mirrored() (
                               for name in ${!MIRROR_*}; do export "${name#MIRROR_}=${!name}"; done
                               "$@"
@@ -144,27 +165,36 @@ class GuardedDeletionTest {
         }
     }
 
-    /** Two shards share each kind of batch, and another's files lie between theirs. */
+    /** Two shards share each kind of batch, and three pages of another's files lie between theirs. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void batchesListOnlyTheirOwnShards(boolean minio) throws Exception {
+    void batchesSkipTheFilesOfOtherShards(boolean minio) throws Exception {
         try (S3Server server = minio ? S3Server.minio() : S3Server.seaweedFs()) {
             assertThat(Manual.bash("""
                             mkdir -p source/{0,1,2}/{a,a-b}
-                            touch source/{0,2}/{a,a-b}/{1..300} source/1/a/other
-                            aws s3 sync --quiet source "$TOP"
-                            (cd source && find 0 2 -type f) |
-                              jq -Rc '{path: (env.TOP + .), etag: "d41d8cd98f00b204e9800998ecf8427e", shard: (.[:1] | tonumber)}' > list
-                            aws() ( set -o pipefail; command aws "$@" | tee -a answers )
-                            export -f aws
-                            delete-released list
-                            grep -c other answers || true
-                            aws s3 ls --recursive "$TOP" | grep -o 'source/.*[^/]$'
+                            touch source/{0,2}/{a,a-b}/{1..300} source/1/a/other{1000..3999}
+                            """ + DELETE_ALL_BUT_OTHERS + """
+                            grep -c other2500 answers || true
+                            aws s3 ls --recursive "$TOP" | grep -o 'source/.*[^/]$' | sed 's/[0-9]*$//' | uniq -c | xargs
                             """, root, environmentOf(server))
                             .expect(0)
                             .out()
                             .lines())
-                    .containsExactly("0", "source/1/a/other");
+                    .containsExactly("0", "3000 source/1/a/other");
+        }
+    }
+
+    @Test
+    void smallShardsShareAPage() throws Exception {
+        try (S3Server server = S3Server.minio()) {
+            assertThat(Manual.bash("""
+                            mkdir -p source/{1..9}
+                            touch source/{1..9}/a
+                            """ + DELETE_ALL_BUT_OTHERS + "grep -c Contents answers", root, environmentOf(server))
+                            .expect(0)
+                            .out()
+                            .lines())
+                    .containsExactly("1");
         }
     }
 

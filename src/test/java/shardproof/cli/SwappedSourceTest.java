@@ -87,6 +87,23 @@ class SwappedSourceTest {
                         """)).containsExactly("2", "whole");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"TERM", "KILL"})
+    void noLaneOutlivesTheScript(String signal) throws Exception {
+        assertThat(run("-a", """
+                        export TMPDIR=$PWD
+                        sha256sum() {
+                          kill -%s $$
+                          while compgen -G "$TMPDIR/tmp.*/go" > /dev/null && kill -0 $$; do sleep 0.1; done
+                          command sha256sum
+                        }
+                        export -f sha256sum
+                        # The pipe stays open until the last lane has ended.
+                        delete-released "$list" | cat || true
+                        kept=source
+                        """.formatted(signal))).containsExactly("whole");
+    }
+
     @Test
     void aSourceThatWasReleasedBehindALinkAndWithHardLinksIsDeleted() throws Exception {
         String script = GENERATE + """
