@@ -245,6 +245,20 @@ class FormerStoriesTest {
     }
 
     @Test
+    @KnownBug("a release of 0.7.0 is not held against a staging folder if one part of its source takes the place of another")
+    void norOneWhosePartsWereThereInTurn() throws IOException {
+        open("source-kept");
+        var away = Map.copyOf(Maps.filterKeys(site.store.objects, path -> path.startsWith("s3://example/source/1-")));
+        away.keySet().forEach(site.store.objects::remove);
+        checkState(release(null) == null);
+        site.store.objects.keySet().removeIf(path -> path.startsWith("s3://example/source/"));
+        site.store.objects.putAll(away);
+        site.store.objects.put("s3://example/source/.spark-staging-1/", new byte[0]);
+
+        assertThat(release(null)).isNotNull();
+    }
+
+    @Test
     void noOtherJobLetsACopyOfRowsGoThatSuchABundleOwes() throws IOException {
         restoreMixedVerdicts();
 

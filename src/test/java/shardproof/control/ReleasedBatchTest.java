@@ -51,6 +51,12 @@ class ReleasedBatchTest extends OnRestores {
             site.append(new VerdictCommand.ReadReleases(
                     site.job().name(),
                     List.of(new VerdictCommand.ReadRelease(1, site.shardState(1).generation(), earlier))));
+            // A read that fails is no reading.
+            site.store.always(WatchedStore.Moment.BEFORE_READ, "part-1.parquet", () -> {
+                throw new IOException("access is denied");
+            });
+            site.verify();
+            site.store.behave();
         }
         site.write("source/run-0/_SUCCESS", "");
         if (!own) {
