@@ -45,15 +45,40 @@ takes the new time from the descriptor that it still holds.
 | One listing for each folder | A start of the AWS CLI costs most of a second, and a source can have one file in each folder. |
 | List from the first key until the last has passed | SeaweedFS does not list in the order of bytes, so sound files would be taken for absent. |
 
-Each line of the list now names its shard. The script asks for one page at a time. It starts just before the first key that it has not seen,
-under the prefix of that shard's keys in the batch, and asks by name for a key that such a page lacks. So the order of a store can cost
-requests, but changes no result. To delete two files beside 10,000 of other shards, it now lists two pages.
+The script asks for one page at a time. It starts just before the first key that it has not seen, and asks by name for a key that such a page lacks.
+So the order of a store can cost requests, but changes no result.
 
 Sixteen lanes take the batches in turn. Before each request, and each local deletion, a lane checks that no other has stopped and that
-the script has not been killed. I have not timed a large deletion.
+the script has not been killed.
+
+## What a tester measured
+
+A tester (a model) timed the script of 0.8.0, the first one with lanes, and today's. The S3 mock took 50 ms for a request, and a second more for a batch's deletion.
+Each figure is one run on eight cores of an overloaded machine, so only the large differences count.
+
+| Files | 0.8.0 | First lanes | Today |
+|---|---|---|---|
+| S3, 10 shards of 2,000, beside 40 other shards | 79 s, 40 pages | 14 s, 20 pages | 15 s, 20 pages |
+| S3, 50 shards of 4 | 4.3 s, 1 page | **55 s, 50 pages** | 4.6 s, 1 page |
+| Disk, 2,000 of 4 KiB | 35 s | 7.6 s | 5.4 s |
+| Disk, 64 of 32 MiB | 17 s | **19 s** | 4.5 s |
+
+The first lanes had two wrong guesses. They kept each page within one shard, which cost a start of the AWS CLI for every shard, all in one lane. That limit was needless: a page
+has at most 1,000 keys whatever its prefix, and its start already skips what lies between. They also dealt local files by the hundred, so a few large files all went to one lane.
+Each lane now gets an equal share.
+
+The tester also tried these on real releases:
+
+| Trial | Result |
+|---|---|
+| `TERM`, `INT`, `HUP` or `KILL` in mid-run | Every lane ended, and a repeated release and deletion finished. After `KILL`, one more file went, and the temporary folder stayed. |
+| A remount with another device number | The script stopped, and a repeated release gave a list that worked. |
+| Bind mounts, one of which hid another, and names with blanks, line breaks and backslashes | All files were deleted. |
+| `chmod` of a whole source | The script stopped. `verify` and a new release finished it. |
+| `chmod` of a half-deleted source | The shard was refused until the files that were left had been moved away, as its reason says. |
 
 ## What is left
 
-A write between the last look and the deletion is still lost on a disk or on MinIO. The script holds the list of local files in memory.
+A write between the last look and the deletion is still lost on a disk or on MinIO. Shards that lie more than a page apart cost a request each, and those of one batch are listed in turn. The script holds the list of local files in memory.
 
 The tests are `SwappedSourceTest` and `GuardedDeletionTest`.

@@ -17,6 +17,8 @@ or an earlier reader's, or the source now has more files, its verdict is judged 
 - The first plan stored only the reader. A source that is only partly there would then count as read, so I added the count.
 - The first plan also stored it while the files were read. That is too early: a crash before the verdict's review would leave an old verdict that nothing
   judges again. It is therefore a command of its own, after the verdicts, and a crash only repeats the reading.
+- A tester (a model) showed that the count is no identity. If one part of an earlier version's release is read and deleted, and a part with no more files then appears, that counts as read too.
+  The cure is to record a partial reading's listing, which the ledger does not keep for a released source. It is a known issue.
 - Raising the reader's version would have read every archive again, and the next absent source would have brought the bug back.
 
 ## A lost top-up's verdict
@@ -37,7 +39,8 @@ that was restored from a backup. So each obligation records the inode and birth 
 the manifest, no file below that folder counts as an archive file, unless it is later than the verdict. A source folder that holds the archive is not recorded.
 
 Files or inner folders that are moved into a home one by one after a wipe still pass. So does the source of an obligation from before this change, or on a
-file system without birth times.
+file system without birth times. With what the ledger keeps, these equal a sound home that was partly compacted before the wipe: some files are later than the verdict, and nothing
+says where the older ones came from. Only a record of each file or inner folder would tell, and that is the manifest which was wiped.
 
 ## A backup that became the archive
 
@@ -47,4 +50,4 @@ Asking for `--moved` at every edit is simpler, but it would stop the ordinary `m
 the ledger has the edit by then. So before the edit a worker looks for one file in each home that the job would leave. It looks at the homes, and not at the job's
 last path, or a mistyped path in between would open the way. If it finds a file or cannot list, `verify` needs `--moved`. The history shows every such edit as `MOVED`.
 
-A home that is not mounted looks empty, and the same path in another store is governed only by [pinned places](pinned-places.md).
+At first the guard compared only paths. It now [compares places too](bugs/unmounted-home-looks-vacated.md).

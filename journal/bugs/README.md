@@ -95,6 +95,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [The release lacked the scripts that its manual runs](release-lacks-scripts.md)
 - [A repeated release printed the files of a new table](repeated-release-prints-table-files.md)
 - [The release and the guard each misjudged a replication group](replication-groups-are-misjudged.md)
+- [A list without places deleted a mirror's files](respelt-source-loses-its-place.md)
 - [`restore` took a damaged bundle in silence](restore-accepts-damaged-bundle.md)
 - [A folder `month=+1` counted as another month](signed-folder-hides-duplicates.md)
 - [A source's folder `region=eu/` was ignored](source-folder-column-lost.md)

@@ -73,7 +73,9 @@ class GuardedDeletionTest {
     void anObjectWithoutAPlaceIsNotDeleted() throws Exception {
         Files.writeString(root.resolve("list"), "{\"path\": \"s3://bucket/a\", \"etag\": \"a\", \"at\": []}");
 
-        assertThat(Manual.bash("aws() { false; }; export -f aws; delete-released list", root, Map.of()).expect(2).err())
+        assertThat(Manual.bash("aws() { false; }; export -f aws; delete-released list", root, Map.of())
+                        .expect(2)
+                        .err())
                 .contains("cannot tell s3://bucket/a from a copy");
     }
 
@@ -92,7 +94,11 @@ class GuardedDeletionTest {
 
     /** After the edit, the certificate names no place for the source. */
     @ParameterizedTest
-    @ValueSource(strings = {"", "sed -i \"s#path: $TOP.*#&\\n  shards: {1: {path: '${TOP}shard=001/'}}#\" job.yaml; release 1"})
+    @ValueSource(
+            strings = {
+                "",
+                "sed -i \"s#path: $TOP.*#&\\n  shards: {1: {path: '${TOP}shard=001/'}}#\" job.yaml; release 1"
+            })
     void aMirrorKeepsItsFiles(String edit) throws Exception {
         try (S3Server server = S3Server.minio();
                 S3Server mirror = S3Server.minio()) {
@@ -187,10 +193,13 @@ class GuardedDeletionTest {
     @Test
     void smallShardsShareAPage() throws Exception {
         try (S3Server server = S3Server.minio()) {
-            assertThat(Manual.bash("""
+            assertThat(Manual.bash(
+                                    """
                             mkdir -p source/{1..9}
                             touch source/{1..9}/a
-                            """ + DELETE_ALL_BUT_OTHERS + "grep -c Contents answers", root, environmentOf(server))
+                            """ + DELETE_ALL_BUT_OTHERS + "grep -c Contents answers",
+                                    root,
+                                    environmentOf(server))
                             .expect(0)
                             .out()
                             .lines())
