@@ -1,10 +1,12 @@
 package shardproof.control;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.common.KnownBug;
 import shardproof.api.JobStatus;
 import shardproof.api.Request;
 import shardproof.cli.client.AuditRun;
@@ -159,6 +162,45 @@ class KeysAndReplicasTest {
         assertStoppedBy(job, "stray");
         assertThat(Auditor.findings(audit("notes"))).containsExactly("0 VERIFIED");
         assertThat(check(job)).isNull();
+    }
+
+    @Test
+    @KnownBug("the gate believes the record of a file between two whose keys are unchanged")
+    void onAmazonOneFileThatIsEncryptedAnewIsFound() throws IOException {
+        onAmazon();
+        putMany("arc/rows/", "common");
+        Job job = verify("notes", "src/export/", "arc/rows/");
+        put("arc/rows/1200", row(1200).withHeader(KEY, "stray"));
+        checkState(check(job) == null);
+
+        disabledKeys.add("stray");
+        assertThat(check(job)).isNotNull();
+    }
+
+    @Test
+    @KnownBug("a lost manifest is rebuilt with today's keys, which voids its certificate")
+    void aWipeAfterNewEncryptionVoidsNothing() throws IOException {
+        put("src/export/1", row(1));
+        put("arc/rows/1", row(1).withHeader(KEY, "old"));
+        verify("notes", "src/export/", "arc/rows/");
+        String certified = manifest();
+        checkState(manifestAfterAWipe().equals(certified));
+
+        put("arc/rows/1", row(1).withHeader(KEY, "new"));
+        assertThat(manifestAfterAWipe()).isEqualTo(certified);
+    }
+
+    private String manifestAfterAWipe() throws IOException {
+        service.close();
+        MoreFiles.deleteRecursively(folder.resolve("state/work"));
+        service = LocalService.open(folder.resolve("state"), Stores.open(server.environment("http://127.0.0.1")), 2);
+        checkState(check(verify("notes", "src/export/", "arc/rows/")) == null);
+        return manifest();
+    }
+
+    private String manifest() {
+        JobStatus status = service.call(new Request.Status("notes", null, null, false));
+        return requireNonNull(status.shards().getFirst().manifest());
     }
 
     @Test
