@@ -180,3 +180,18 @@ Neither operator redacts two columns, or has two tables with equal keys. Each of
 Seed -5327 of the careless operator failed, in 0.8.0 too: a checked shard's whole export was VERIFIED beside a late row that no export had. That is no wrong pass. `erase --gone` had made the row owed, and the archive held exactly
 the accepted rows and the exported ones, each once, which is a top-up. The model knew only top-ups that repeat no owed row. It now allows the others, but only beside an accepted row.
 `AcceptedTenantsTest` demands a mismatch there for a further, altered, missing or doubled row. Nobody else has read that change.
+
+## Tests that changed with the recorded keys and with audits of retired shards
+
+Session 1. The findings come from reading, by a second model. No bug was planted for them.
+
+| Change | Finding |
+|---|---|
+| `RevokedAuditTest.aShardThatPassedAsRetiredIsAuditedAgainToo` retires two of three shards instead of all | As strict. The third shard alone would now end the pass, but the new assertion names all three, so a retired shard that kept its pass still fails the test. |
+| `AlarmsTest` matches "shard 0. Stop deleting the source" instead of "Keep those of each shard that has an alarm" | As strict. It now also requires the shard's number. Its other changes are three added cases. |
+| `VerifyCommandTest` | Stricter. It gains one assertion, on the advice under a doubt, and loses none. |
+| `KeySampleTest` is removed | Its class is gone. `RecordedKeysTest` pins exactly which files are asked, and `KeysAndReplicasTest` finds a lone key without the help of its hour. One property has no successor: an archive of up to 128 files was asked whole. |
+| `ExpiringArchiveTest.everyFileIsAskedForItsKeyOnlyIfASampleShowsSeveral` is removed | Stricter for keys that stay as they were scanned: under 10 HEADs for 400 files instead of up to 300, and one rare key is found, through the real S3 client. Keys that change on all files after `verify` are still tested. |
+
+The lost property matters on Amazon, if one file between two others gets a new key after `verify` and that key is then disabled. The sample caught this in a small archive, and the record does not.
+It is now a known bug with a test, `KeysAndReplicasTest.onAmazonOneFileThatIsEncryptedAnewIsFound`.

@@ -44,7 +44,7 @@ In the tests, a gate sends under 10 HEADs for 400 files, and finds the one file 
 
 - **A record can be out of date,** since `UpdateObjectEncryption` keeps the ETag and the time. So the gate sends a HEAD for the first and the last file of each key on a page,
   and tries the key that it names now. If either differs from the record, it asks about all those files. That catches a batch job, but not single files between two
-  unchanged ones. Only a request for each file could, which an audit makes. The manual has this among its limits.
+  unchanged ones. Only a request for each file could, which an audit makes. It is among the known issues.
 - **A page without the field is not believed,** and each of its files gets a HEAD. That is why a file without a key says `no-key`. So the verdicts of earlier releases are tested exactly, but slowly.
   Other stores get that HEAD anyway, and their unencrypted archives keep the pages that they had.
 - **The key is no part of the content.** Two pages that differ in it compare as equal, so new encryption voids nothing. But a manifest that is lost cannot be made again after it, nor can one of 0.8.0 that
@@ -55,3 +55,13 @@ In the tests, a gate sends under 10 HEADs for 400 files, and finds the one file 
 An object in an archive tier gives no byte, and refusing it would refuse sound archives. So a warm object of the same key is preferred, and otherwise a HEAD asks for
 the checksum, for which Amazon documents that it needs `kms:Decrypt`. A cold object without a checksum proves nothing. Neither does a read that S3 serves from a cached Bucket Key.
 The design also wanted a warning if the source shares the archive's key. That is not built.
+
+## What a tester (a model) found
+
+These trials ran the real programs on a mock of S3. A mock is not taken for Amazon, so each file got a HEAD, and only the project's tests cover the choice of two files for each key.
+
+- One disabled key among 300 files stopped the release. So did names that were empty, or had a tab, an accent or quotes. Those, backslashes and 2,000 characters passed the manual's script, an audit and a bundle.
+- States and bundles of 0.8.0, encrypted or not, were verified, audited, topped up and restored. After the upgrade's `verify`, their certificates passed the gate, with their old pages.
+- **A wipe of the work store voids certificates that it used to spare,** if the rebuilt pages have other keys than the lost ones. The mock showed this for an encrypted archive of 0.8.0, and after new encryption.
+  By the code, it holds for every archive of 0.8.0 on Amazon, which gains `no-key`. No row is at risk: a new certificate finished a half-deleted release, and the audit passed.
+  Copying the bundle's manifests back before `verify` kept the old certificates, but copying them afterwards did not. It is a known bug. Keys kept beside the signed pages, rather than in them, would avoid it.
