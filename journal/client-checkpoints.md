@@ -41,7 +41,7 @@ A restore adds no link of its own. Otherwise the client would at once be ahead o
 
 ## The other choices
 
-- **A request of its own, and no header.** A header would cost no round trip, but grows with the jobs, must pass through followers, and does nothing for `--state`. A command makes two or three more small reads, and syncs one file if the ledger has changed. A checkpoint of 100 jobs has 7 kB. `jobs` at first sent it once for each job, and now sends it once.
+- **A request of its own, and no header.** A header would cost no round trip, but grows with the jobs, must pass through followers, and does nothing for `--state`. A command makes two or three more small reads, and syncs one file if the ledger has changed. A checkpoint of 100 jobs has 7 kB. `jobs` at first sent it once for each job, and now sends it once. On a busy machine, the medians of five alternating runs against 0.8.0 were 1.57 s and 1.51 s for `status` beside 100 jobs, 1.80 s and 1.83 s for `check`, and 2.55 s and 2.53 s for `jobs`.
 - **No false alarm on a sound cluster.** The client reads its files first, the leader confirms its leadership before it compares, and a reply waits until what it shows is settled. A deposed leader therefore compares nothing.
 - **Concurrent commands** need no lock. A file is named after its content, and is deleted only after the ledger has called it superseded and its successor is on disk. The name also shows damage.
 - **Any role may raise the alarm,** since the HMAC shows that this deployment once was further. A signature would cost more, and nobody else needs to test it. A forged or damaged file is dropped with a warning.

@@ -111,6 +111,21 @@ class RolledBackStateTest {
     }
 
     @Test
+    void aLostReleaseJoinsALaterOneOfTheSameRows() throws IOException {
+        FileTrees.deleteIfExists(site.state());
+        Path checkpoint = checkpoint();
+        Path aside = Files.move(checkpoint, root.resolve("aside"));
+        restore("first.zip");
+        site.onJob("verify", "--shards", "3", "--release").expect(0);
+        Files.move(aside, checkpoint);
+
+        restore("latest.zip");
+
+        site.onJob("verify").expect(0);
+        site.onJob("audit").expect(0);
+    }
+
+    @Test
     void aBundleFromBeforeTheUpgradeLacksWhatTheAccountHasSeenSince() throws IOException {
         Path old = root.resolve("old");
         KeptStatesTest.unpack("launcher-format-11.zip", old);
