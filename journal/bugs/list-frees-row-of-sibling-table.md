@@ -10,4 +10,7 @@ Once the erasure had closed, the same sound top-up was refused as an erased row.
 **Fix.** A section records the names and folders of the erasure's jobs that have another archive, and does not apply to those. The folder covers the temporary job of a bundle's audit, and the name a sibling that moves.
 A job can now keep an erasure of which no section applies to it, so a repeat counts any row that it finds there as a further one.
 
+The first form also left out a job whose folder lay above the sibling's. A bundle's audit of such a folder then applied no section, and failed a half-done erasure.
+Only a folder within the sibling's is left out now. An archive that is merged into that very folder can still meet this refusal.
+
 A list for each job lost, because a job that cannot read its files, or whose archive has been released into another, needs the rows that another job has listed. `ErasedListTest` has the cases.

@@ -123,7 +123,7 @@ public record Selector(
                 "",
                 only,
                 isReadByName(job) ? List.of() : only,
-                Maps.filterValues(folders, folder -> !isArchiveOf(job, folder)),
+                Maps.filterValues(folders, folder -> !Locations.overlap(folder, topFolderOf(job))),
                 byRange);
     }
 
@@ -134,7 +134,7 @@ public record Selector(
     public boolean findsIn(Job job, List<String> names) {
         return named.contains(job.name())
                 || (!folders.containsKey(job.name())
-                        && folders.values().stream().noneMatch(folder -> isArchiveOf(job, folder))
+                        && folders.values().stream().noneMatch(topFolderOf(job)::startsWith)
                         && names.stream()
                                 .allMatch(name -> counterpart(column(name), job).isPresent()));
     }
@@ -193,8 +193,8 @@ public record Selector(
                 .filter(other -> other.typeText().equals(own.typeText()));
     }
 
-    private static boolean isArchiveOf(Job job, String folder) {
-        return Locations.overlap(folder, Locations.topFolder(job.archivePath()));
+    private static String topFolderOf(Job job) {
+        return Locations.topFolder(job.archivePath());
     }
 
     private boolean isReadByName(Job job) {

@@ -165,6 +165,23 @@ class ErasedListTest extends OnErasures {
     }
 
     @Test
+    void aListAppliesInAFolderAboveItsOwnAndTheSiblings() throws Exception {
+        String job = Site.JOB.replace("archive/workspace={workspace}/", "lake/FOLDER");
+        site.delete("source");
+        site.write("job.yaml", job.replace("notes", "sibling").replace("FOLDER", "b/"));
+        releaseInto("lake/b", 0);
+        site.write("job.yaml", job.replace("FOLDER", "a/"));
+        releaseInto("lake/a", 3);
+        recorded(askAmong(tenants(3), "sibling"));
+        site.delete("lake/b");
+        site.verifyAs(job.replace("FOLDER", ""));
+
+        site.write("lake/a/workspace=3/part.parquet", Row.range(3, 1, 1));
+
+        assertThat(new Auditor(site).findings(new Auditor(site).bundle())).startsWith("0 VERIFIED");
+    }
+
+    @Test
     void aWithdrawalThatAGateOvertakesIsRefused() throws Exception {
         var gate = new CompletableFuture<Void>();
         var waiting = new AtomicBoolean();
