@@ -58,6 +58,7 @@ public record LeftOutRows(@Nullable Extent extent, long unmappedRows, List<Strin
             out.count(extent.rows()).count(extent.nulls());
             out.sized(ByteBuffer.wrap(HexFormat.of().parseHex(extent.least())));
             out.sized(ByteBuffer.wrap(HexFormat.of().parseHex(extent.greatest())));
+            out.word(extent.checksum());
         }
         out.count(unmappedRows);
         FileRecord.writeList(unmappedValues, out, text -> out.sized(UTF_8.encode(text)));
@@ -67,7 +68,7 @@ public record LeftOutRows(@Nullable Extent extent, long unmappedRows, List<Strin
         return new LeftOutRows(
                 Packer.readInt(in) == 0
                         ? null
-                        : new Extent(Packer.readCount(in), Packer.readCount(in), readHex(in), readHex(in)),
+                        : new Extent(Packer.readCount(in), Packer.readCount(in), readHex(in), readHex(in), (int) in.getLong()),
                 Packer.readCount(in),
                 FileRecord.readList(in, () -> UTF_8.decode(Packer.readSized(in)).toString()));
     }

@@ -1,5 +1,7 @@
 package shardproof.scan;
 
+import static com.google.common.base.Preconditions.checkState;
+import java.util.Objects;
 import static shardproof.row.Encoding.HEADER_BYTES;
 
 import java.time.ZoneOffset;
@@ -14,10 +16,30 @@ import shardproof.row.Encoding;
  * @param rows how many were seen
  * @param nulls those of them with NULL there
  * @param least the least other value's encoding, in hexadecimal; empty if there is none
+ * @param checksum of the other parts as they were found. Nothing else vouches for an extent by which a file is skipped.
  */
-public record Extent(long rows, long nulls, String least, String greatest) {
+public record Extent(long rows, long nulls, String least, String greatest, int checksum) {
+    public Extent(long rows, long nulls, String least, String greatest) {
+        this(rows, nulls, least, greatest, Objects.hash(rows, nulls, least, greatest));
+    }
 
     public Extent plus(Extent other) {
+        Extent both = with(other).confirmedBy(other.with(this));
+        checkState(isIntact() && other.isIntact(), "an extent has changed in memory");
+        return both;
+    }
+
+    /** Whether it still is what was found. */
+    public boolean isIntact() {
+        return equals(new Extent(rows, nulls, least, greatest));
+    }
+
+    Extent confirmedBy(Extent again) {
+        checkState(equals(again), "two computations gave a file different extents");
+        return this;
+    }
+
+    private Extent with(Extent other) {
         return new Extent(
                 rows + other.rows,
                 nulls + other.nulls,

@@ -15,11 +15,9 @@ import shardproof.row.Encoding;
  * Finds the rows outside a job's range. Payloads of their type's usual length are ordered by their first words.
  *
  * <p>A wrong bound would leave the same rows out of both sides, so a second copy of the bounds must agree before any is left out.
+ * A wrong extent would have a later job skip the file, so that is found twice too.
  */
 final class RangeFilter {
-    /** Has seen every value that was marked. */
-    final ExtentFinder seen;
-
     private final Test first;
     private final Test second;
     private final boolean[] again = new boolean[RowReader.BATCH_ROWS];
@@ -27,7 +25,6 @@ final class RangeFilter {
     RangeFilter(RangeBounds bounds, RangeBounds copy, ColumnType type) {
         first = new Test(bounds, type);
         second = new Test(copy, type);
-        seen = new ExtentFinder(first.typeLength);
     }
 
     int column() {
@@ -36,7 +33,8 @@ final class RangeFilter {
 
     /** Writes for each value whether it lies outside, and returns how many do. */
     int markOutside(ColumnVector values, boolean[] outside) {
-        seen.add(values);
+        first.seen.add(values);
+        second.seen.add(values);
         int count = first.markOutside(values, outside);
         checkState(
                 count == 0
@@ -46,9 +44,19 @@ final class RangeFilter {
         return count;
     }
 
+    void beginFile() {
+        first.seen.clear();
+        second.seen.clear();
+    }
+
+    /** That of the values which were marked since the file began. */
+    Extent extent() {
+        return first.seen.extent().confirmedBy(second.seen.extent());
+    }
+
     private static final class Test {
         final RangeBounds bounds;
-        final int typeLength;
+        final ExtentFinder seen;
         private final Encoder encoder = new Encoder();
 
         /** The length of a value that is compared by its first word. No value has it, if a bound has another. */
@@ -59,7 +67,8 @@ final class RangeFilter {
 
         Test(RangeBounds bounds, ColumnType type) {
             this.bounds = bounds;
-            typeLength = type == ColumnType.TIMESTAMP ? Encoding.TIMESTAMP_BYTES : Long.BYTES;
+            int typeLength = type == ColumnType.TIMESTAMP ? Encoding.TIMESTAMP_BYTES : Long.BYTES;
+            seen = new ExtentFinder(typeLength);
             boolean usual = hasLength(bounds.from(), typeLength) && hasLength(bounds.before(), typeLength);
             usualLength = usual ? typeLength : Integer.MIN_VALUE;
             fromWord = usual && bounds.from() != null

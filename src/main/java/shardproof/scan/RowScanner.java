@@ -1,5 +1,6 @@
 package shardproof.scan;
 
+import static com.google.common.base.Preconditions.checkState;
 import static shardproof.format.RowReader.BATCH_ROWS;
 
 import com.google.common.primitives.Ints;
@@ -58,6 +59,7 @@ public final class RowScanner implements AutoCloseable {
     private final RowHash hash;
     private final IntFunction<NhKernel> kernels;
     private final KeyMix keyMix;
+    private final long soundFactors;
     private final Encoder encoder = new Encoder();
     private final int[] keptRows = new int[BATCH_ROWS];
 
@@ -74,6 +76,7 @@ public final class RowScanner implements AutoCloseable {
     private @Nullable FileFault misreadFolder;
     private boolean ignoresOthers;
     private boolean anyLeftOut;
+    private boolean failedCheck;
     private long outsideRows;
     private long unmappedRows;
 
@@ -151,6 +154,7 @@ public final class RowScanner implements AutoCloseable {
             }
         }
         keyMix = KeyMix.of(secrets);
+        soundFactors = factorsChecksum(hashKey);
         laterKeys = new ColumnVector[keyColumns.length - 1];
         rows = new PlacedRows(keyColumns.length, columns.size(), keyMix);
     }
@@ -158,6 +162,11 @@ public final class RowScanner implements AutoCloseable {
     /** The {@link RowBatch#factorsChecksum} of a sound scanner. */
     public static long factorsChecksum(byte[] hashKey) {
         return KeyMix.of(new Secrets(hashKey)).factorsChecksum();
+    }
+
+    /** False once its memory has shown an error, which it would repeat in every file. */
+    public boolean isSound() {
+        return !failedCheck && keyMix.factorsChecksum() == soundFactors;
     }
 
     /** From now on, files may hold any columns besides the job's. */
@@ -198,7 +207,7 @@ public final class RowScanner implements AutoCloseable {
         unmappedRows = 0;
         outsideRows = 0;
         if (range != null) {
-            range.seen.clear();
+            range.beginFile();
         }
         ReadOptions own = (given != null ? given : ReadOptions.of(job, role.owner())).with(meanings);
         ReadOptions options = ignoresOthers ? own.ignoringOthers() : own;
@@ -246,11 +255,11 @@ public final class RowScanner implements AutoCloseable {
         if (range == null || !options.archive() || !RangeProbe.mayExcuse(fault)) {
             return null;
         }
-        range.seen.clear();
+        range.beginFile();
         RowReader.Result read = new RangeProbe(job, range).whollyOutside(source, options, groups);
         return read == null
                 ? null
-                : new Result(read.rows(), read.rows(), Map.of(), 0, range.seen.extent(), read.deferredFault());
+                : new Result(read.rows(), read.rows(), Map.of(), 0, range.extent(), read.deferredFault());
     }
 
     private Result scan(
@@ -265,7 +274,9 @@ public final class RowScanner implements AutoCloseable {
         try {
             RowReader.Result read = source.read(
                     reader, options, groups, filter == null ? null : new Choice(role, filter, sink), batches);
-            Extent extent = range == null ? null : range.seen.extent();
+            // A first read's fingerprints are held against the other side's, but nothing vouches for a second read's.
+            checkState(filter == null || isSound(), "the factors of the keys' fingerprints have changed in memory");
+            Extent extent = range == null ? null : range.extent();
             return new Result(
                     read.rows(),
                     outsideRows,
@@ -273,6 +284,9 @@ public final class RowScanner implements AutoCloseable {
                     unmappedRows,
                     extent,
                     read.deferredFault() != null ? read.deferredFault() : misreadFolder);
+        } catch (IllegalStateException e) {
+            failedCheck = true;
+            throw e;
         } finally {
             hash.release();
             rows.release();

@@ -1,5 +1,7 @@
 package shardproof.scan;
 
+import shardproof.row.Encoder;
+import java.lang.reflect.Field;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
@@ -54,6 +56,28 @@ class RangeFilterTest {
     }
 
     @Test
+    void anExtentThatOneOfItsFindersHasLostIsNotGiven() throws ReflectiveOperationException {
+        ColumnVector seven = new ColumnVector(ColumnType.INT, 1);
+        seven.repeat(Values.parse(ColumnType.INT, "7"), 1);
+        var bounds = new RangeBounds(0, Values.parse(ColumnType.INT, "1"), null);
+        var filter = new RangeFilter(bounds, bounds, ColumnType.INT);
+        filter.markOutside(seven, new boolean[1]);
+        Extent sound = filter.extent();
+
+        ((Encoder) part(part(part(filter, "first"), "seen"), "greatest")).array()[Encoding.HEADER_BYTES] ^= 4;
+
+        assertThatIllegalStateException().isThrownBy(filter::extent);
+        assertThatIllegalStateException()
+                .isThrownBy(() -> sound.plus(new Extent(1, 1, sound.least(), sound.greatest(), sound.checksum())));
+    }
+
+    private static Object part(Object whole, String name) throws ReflectiveOperationException {
+        Field field = whole.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field.get(whole);
+    }
+
+    @Test
     void aBoundThatDiffersFromItsCopyLeavesNoRowOut() {
         ColumnVector seven = new ColumnVector(ColumnType.INT, 1);
         seven.repeat(Values.parse(ColumnType.INT, "7"), 1);
@@ -83,7 +107,7 @@ class RangeFilterTest {
                 threads.get(random.nextInt(2)).markOutside(vector, new boolean[vector.size()]);
             }
             Extent extent =
-                    threads.getFirst().seen.extent().plus(threads.getLast().seen.extent());
+                    threads.getFirst().extent().plus(threads.getLast().extent());
 
             assertThat(extent.nulls()).isEqualTo(batches.size());
             assertThat(extent.rows()).isEqualTo(subset.size() + batches.size());

@@ -104,7 +104,11 @@ public final class Scanners {
     }
 
     private synchronized void keep(Idle given) {
-        idle.addFirst(given);
+        if (given.scanner.isSound()) {
+            idle.addFirst(given);
+        } else {
+            close(given);
+        }
         notifyAll();
     }
 

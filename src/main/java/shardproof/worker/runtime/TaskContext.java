@@ -1,5 +1,7 @@
 package shardproof.worker.runtime;
 
+import shardproof.job.RangeBounds;
+import java.util.Objects;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.cache.Cache;
@@ -273,10 +275,21 @@ public final class TaskContext {
         return scanners.borrow();
     }
 
-    private RowScanner newScanner() throws IOException {
+    /** A new copy of the bounds of the job's range, which it must have. */
+    public RangeBounds rangeBounds() {
+        RangeBounds bounds = Objects.requireNonNull(job.rangeBounds());
+        checkRange();
+        return bounds;
+    }
+
+    private void checkRange() {
         checkState(
                 Json.sha256(Collections.singletonList(job.range())).equals(rangeSha256),
                 "the job's range has changed in this worker's memory");
+    }
+
+    private RowScanner newScanner() throws IOException {
+        checkRange();
         return new RowScanner(
                 job, rule(), context.context().hashKeyBytes(), context.context().slots(), Meanings.TODAY);
     }

@@ -181,7 +181,7 @@ public final class ChunkScan {
     }
 
     /** A release goes by the page alone, and would print a file there whose count of uncompared rows had become 0. */
-    private static void requireCounted(List<FileEntry> page, List<ScannedFile> all) {
+    static void requireCounted(List<FileEntry> page, List<ScannedFile> all) {
         Streams.forEachPair(
                 page.stream(),
                 all.stream(),

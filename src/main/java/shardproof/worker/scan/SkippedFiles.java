@@ -42,7 +42,8 @@ final class SkippedFiles {
         if (skipping == null) {
             return;
         }
-        RangeBounds range = Objects.requireNonNull(context.job.rangeBounds());
+        // One wrong bound, or one wrong test, must not skip a file.
+        List<RangeBounds> range = List.of(context.rangeBounds(), context.rangeBounds());
         Set<StoredFile> unknown = new HashSet<>(files);
         for (ScanTask.EarlierScan scan : skipping.earlier()) {
             if (unknown.isEmpty()) {
@@ -79,7 +80,7 @@ final class SkippedFiles {
         return skipping == null ? null : skipping.stamp().after(!outside.isEmpty(), anyRead);
     }
 
-    private void keepIfOutside(ScannedFile file, RangeBounds range) {
+    private void keepIfOutside(ScannedFile file, List<RangeBounds> range) {
         FileRecord record = file.record();
         Extent extent = record.leftOut().extent();
         String sha256 = file.entry().sha256();
@@ -87,7 +88,8 @@ final class SkippedFiles {
                 && record.deferredFault() == null
                 && sha256 != null
                 && extent != null
-                && extent.misses(range)) {
+                && extent.isIntact()
+ && range.stream().allMatch(extent::misses)) {
             outside.put(
                     file.entry().file(), new Known(sha256, record.checksums().copy(), extent));
         }
