@@ -303,7 +303,7 @@ public final class Scheduler {
         servers.answered(task);
         remove(task);
         task.unserved.remove(workerId);
-        if (misread == null) {
+        if (misread == null && !missesAFile(report.result())) {
             task.unserved.forEach((id, fault) -> blame(task.job(), id, fault));
         }
         task.future.complete(report.result());
@@ -322,6 +322,12 @@ public final class Scheduler {
             Stream.ofNullable(workers.get(workerId))
                     .forEach(worker -> faults.setAside(worker, job, fault.reason(), ticks));
         }
+    }
+
+    /** A damaged file that is replaced or removed before the second worker reads it shows nothing of the first. */
+    private static boolean missesAFile(Result result) {
+        return result instanceof ScanResult.Partial partial
+                && partial.faults().stream().anyMatch(fault -> fault.code() == Code.FILE_CHANGED);
     }
 
     /** The first fault that a worker's own memory, disk or network could have caused. */
