@@ -105,6 +105,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 
 - [No single error in a worker gives a pass](single-errors.md)
 - [A bad worker is named, and sound data is not blamed](outvoted-workers.md)
+- [Top-ups, skipped files, audits and erasures no longer rest on one computation](second-computations.md)
 - [Which bucket a key falls in](buckets.md)
 - [Proving "exactly once"](uniqueness.md) is **replaced in part** by [work-store-requests.md](work-store-requests.md).
 - [Naming bad keys at little cost](naming-bad-keys.md)

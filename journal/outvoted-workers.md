@@ -68,4 +68,4 @@ The worker that corrupts all reads was set aside only 59 s into the comparison, 
 - Only scans are voted on. A wrong merge, search or join is redone, but names nobody.
 - With two workers, a lasting error in hashes is a tie. The shard may stay refused.
 - A lasting error can still give a false MISMATCH if no other worker is there for the second read, or if the leader has changed since the scan.
-- An audit that fails on a wrong hash is not repeated by itself. The next audit reads everything anew.
+- An audit that failed on a wrong hash was not repeated by itself. [Now it is.](second-computations.md)

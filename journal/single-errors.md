@@ -57,6 +57,8 @@ turns into 0 on the way is missed there.
 
 ## What one computation still vouches for
 
+Top-ups and extents [have since been closed](second-computations.md).
+
 | Step | Its error passes | Why it stays |
 |---|---|---|
 | Decoding one value | The one damaged row, if the error hits that very row and undoes or hides its damage, as by moving it out of the range | Only decoding everything twice closes it, for nearly twice the CPU time. |

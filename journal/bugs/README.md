@@ -418,6 +418,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A repeated request became a second act](repeated-act-is-a-new-act.md)
 - [A repeated erasure outlived its withdrawal](repeated-erase-outlives-withdrawal.md)
 - [A repeated acceptance hid the loss that the first had accepted](repeated-gone-hides-its-loss.md)
+- [A file that was replaced between two reads had a sound worker set aside](replaced-file-outvotes-worker.md)
 - [A restore after a check hid one loss, and invented another](restore-after-check-passes-loss.md)
 - [A restore took a certificate for another range for a later wave](restore-counts-other-range.md)
 - [A restore deleted the key index of checked rows](restore-deletes-key-index.md)

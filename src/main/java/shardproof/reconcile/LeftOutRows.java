@@ -68,7 +68,8 @@ public record LeftOutRows(@Nullable Extent extent, long unmappedRows, List<Strin
         return new LeftOutRows(
                 Packer.readInt(in) == 0
                         ? null
-                        : new Extent(Packer.readCount(in), Packer.readCount(in), readHex(in), readHex(in), (int) in.getLong()),
+                        : new Extent(Packer.readCount(in), Packer.readCount(in), readHex(in), readHex(in), (int)
+                                in.getLong()),
                 Packer.readCount(in),
                 FileRecord.readList(in, () -> UTF_8.decode(Packer.readSized(in)).toString()));
     }

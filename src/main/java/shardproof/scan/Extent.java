@@ -1,11 +1,11 @@
 package shardproof.scan;
 
 import static com.google.common.base.Preconditions.checkState;
-import java.util.Objects;
 import static shardproof.row.Encoding.HEADER_BYTES;
 
 import java.time.ZoneOffset;
 import java.util.HexFormat;
+import java.util.Objects;
 import shardproof.job.RangeBounds;
 import shardproof.row.Encoder;
 import shardproof.row.Encoding;

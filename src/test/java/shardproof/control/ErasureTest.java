@@ -465,8 +465,8 @@ class ErasureTest extends OnErasures {
 
         erase(tenants(3));
 
-        // The changed file is scanned. The tenant's file is read for its sums, and for its list.
-        assertThat(site.counter("filesRead") - before).isEqualTo(3);
+        // The changed file is scanned. The tenant's file is read twice for its sums, and once for its list.
+        assertThat(site.counter("filesRead") - before).isEqualTo(4);
     }
 
     @Test

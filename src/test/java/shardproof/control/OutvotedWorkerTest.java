@@ -10,16 +10,20 @@ import static shardproof.reconcile.Verdict.MISMATCH;
 import static shardproof.reconcile.Verdict.REFUSED;
 import static shardproof.reconcile.Verdict.VERIFIED;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -177,6 +181,87 @@ class OutvotedWorkerTest extends OnSite {
         assertThat(verdicts(status)).containsExactly(VERIFIED, REFUSED, VERIFIED);
         assertThat(code(status, 1)).isEqualTo(damaged ? Code.FILE_UNSUPPORTED : Code.FILE_UNREADABLE);
         assertThat(warnings()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "6, false", "1, true", "2, true", "6, true"})
+    void aDamagedArchiveFileIsReadByTwoWorkersAtMost(int count, boolean live) throws IOException {
+        site.write("job.yaml", Site.JOB.replace("archive:", "archive:\n  live: " + live));
+        site.write(archive(1), "not Parquet");
+        join(IntStream.range(0, count).mapToObj(number -> "worker" + number).toList());
+
+        JobStatus status = site.verify();
+
+        site.assertRefusedFor(status, 1, Code.FILE_UNSUPPORTED, archive(1));
+        List<String> reads = site.takeReads();
+        int readers = Math.min(count, 2);
+        // A live archive's listing scans too, and then only the damaged file is read again.
+        assertThat(reads).filteredOn(archive(1)::equals).hasSize(live ? 2 * readers : readers);
+        assertThat(reads).filteredOn(archive(2)::equals).hasSize(readers);
+        assertThat(warnings()).isNull();
+    }
+
+    @Test
+    void aDamagedFileThatIsReplacedBeforeItsSecondReadBlamesNoWorker() throws IOException {
+        site.write("job.yaml", Site.JOB.replace("archive:", "archive:\n  live: true"));
+        site.write(archive(1), "half written");
+        site.store.once(WatchedStore.Moment.AFTER_READ, archive(5), 1, () -> site.write(archive(1), Row.all(1)));
+        join(NAMES);
+
+        site.verify();
+
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        assertThat(warnings()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1000})
+    void aWorkerThatMiscomputesALiveArchiveIsNamed(int errors) throws IOException {
+        site.write("job.yaml", Site.JOB.replace("archive:", "archive:\n  live: true"));
+        miscomputing(3, FileRole.ARCHIVE, errors);
+
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        assertThat(warnings()).singleElement().asString().contains("worker " + bad + " is set aside");
+        assertThat(site.deletable(1)).contains(source(1));
+    }
+
+    @Test
+    void aWorkerThatMiscomputesAnAuditIsNamedAndNoRowIsReportedLost() throws Exception {
+        join(List.of("early"));
+        site.verifyAndRelease();
+        site.delete("source");
+        site.write(archive(1), Row.all(1).reversed());
+        workers.removeFirst().close();
+        miscomputing(3, FileRole.ARCHIVE, 1000);
+
+        assertThat(new Auditor(site).findings()).isEqualTo(OnErasures.PASSED);
+        assertThat(warnings()).singleElement().asString().contains("worker " + bad + " is set aside");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aNewLeaderEndsADisputeThatItInherits(int scansBefore) throws IOException {
+        var reached = new CountDownLatch(1);
+        var scans = new AtomicInteger();
+        miscomputing(
+                3,
+                task -> {
+                    if (isScanOf(1, task) && scans.incrementAndGet() == scansBefore) {
+                        reached.countDown();
+                        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(300));
+                    }
+                    return isScanOf(1, task);
+                },
+                1);
+        long run = site.start(false, false);
+        Uninterruptibles.awaitUninterruptibly(reached);
+
+        stop();
+        workers.clear();
+        start();
+        join(List.of("new"));
+
+        assertThat(verdicts(site.finish(run))).containsOnly(VERIFIED);
     }
 
     /** Starts workers, of which the first to scan for this owner gives the columns the wrong hash keys, so many times. */

@@ -1,13 +1,12 @@
 package shardproof.scan;
 
-import shardproof.row.Encoder;
-import java.lang.reflect.Field;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -19,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.job.RangeBounds;
 import shardproof.row.ColumnType;
 import shardproof.row.ColumnVector;
+import shardproof.row.Encoder;
 import shardproof.row.Encoding;
 import shardproof.row.Values;
 
@@ -106,8 +106,7 @@ class RangeFilterTest {
                                 vector.putBytes(type, value, Encoding.HEADER_BYTES, Encoding.payloadLength(value, 0)));
                 threads.get(random.nextInt(2)).markOutside(vector, new boolean[vector.size()]);
             }
-            Extent extent =
-                    threads.getFirst().extent().plus(threads.getLast().extent());
+            Extent extent = threads.getFirst().extent().plus(threads.getLast().extent());
 
             assertThat(extent.nulls()).isEqualTo(batches.size());
             assertThat(extent.rows()).isEqualTo(subset.size() + batches.size());

@@ -31,9 +31,18 @@ import shardproof.task.ScanResult;
 import shardproof.task.Task;
 import shardproof.workstore.Ref;
 
-/** Brings each side of a listing to its summaries: the scans, then the source's uniqueness and the archive's merge. */
+/**
+ * Brings each side of a listing to its summaries: the scans, then the source's uniqueness and the archive's merge.
+ *
+ * @param repeats see {@link #again}
+ */
 public record ScanStage(
-        Session session, ListingSnapshot listing, TaskFailures failures, ManifestInspector evidence, Meter meter) {
+        Session session,
+        ListingSnapshot listing,
+        TaskFailures failures,
+        ManifestInspector evidence,
+        Meter meter,
+        boolean repeats) {
     /** A second read of the whole job is cut into this many tasks at most, each with at least the bytes below. */
     private static final int SECOND_READS = 8192;
 
@@ -151,6 +160,21 @@ public record ScanStage(
                     .map(sum -> sum.result().summary())
                     .toList();
         }
+    }
+
+    public ScanStage(
+            Session session, ListingSnapshot listing, TaskFailures failures, ManifestInspector evidence, Meter meter) {
+        this(session, listing, failures, evidence, meter, false);
+    }
+
+    /** The same scans, for a step that is made twice. It reads their files anew, and takes no result of the first time. */
+    public ScanStage again() {
+        return new ScanStage(session, listing, failures, evidence, meter, true);
+    }
+
+    /** What the result of a task that reads scanned files is kept under. */
+    public Object identityOf(Object read) {
+        return repeats ? List.of(read, "again") : read;
     }
 
     public CompletableFuture<Source> source(int shard) {

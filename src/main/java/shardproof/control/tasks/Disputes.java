@@ -14,19 +14,25 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.JobLog;
+import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.schedule.WorkerChoice;
 import shardproof.job.FileRole;
 import shardproof.ledger.KeptResult;
 import shardproof.ledger.TaskCommand;
 import shardproof.task.Chunk;
 import shardproof.task.CompareResult;
-import shardproof.task.CompareTask;
 import shardproof.task.ManifestResult;
+import shardproof.task.ProofSums;
 import shardproof.task.Result;
 import shardproof.task.ScanResult;
 import shardproof.task.ScanTask;
+import shardproof.task.SelectedSums;
+import shardproof.task.Task;
+import shardproof.task.TenantSums;
 import shardproof.workstore.Ref;
 
 /**
@@ -36,7 +42,7 @@ import shardproof.workstore.Ref;
  * <p>No verdict rests on a vote: the new results face the same checks as the old. So all this is soft state of one run.
  */
 public final class Disputes {
-    /** A shard's first dispute redoes its source and the archive's scans that a drill-down has met. Its second redoes all. */
+    /** A shard's first dispute redoes its source and the archive's scans that a second read has met. Its second redoes all. */
     private static final int MOST_DISPUTES = 2;
 
     private final Session session;
@@ -44,7 +50,7 @@ public final class Disputes {
     /** By its summary, who has made each scan, unless it has inherited the work of others. */
     private final Map<Ref, String> scannedBy = new HashMap<>();
 
-    /** The shards of which a drill-down has found rows in each of the archive's chunks. */
+    /** The shards of which a second read has found rows in each of the archive's chunks. */
     private final Map<Chunk, BitSet> drilled = new HashMap<>();
 
     /** What the forgotten scans had found. */
@@ -80,6 +86,20 @@ public final class Disputes {
         return redo;
     }
 
+    /**
+     * For sums of these shards' archived rows that a second read has contradicted. It drops the results in doubt, and fails
+     * as if they were lost, so that the round or the act starts again.
+     */
+    public <T> CompletableFuture<T> startAgain(Collection<Integer> shards) {
+        if (shards.stream().map(this::raise).toList().contains(false)) {
+            return CompletableFuture.failedFuture(new TaskFailedException(Result.Refused.of(
+                    new Refusal(Code.RESULTS_INCONSISTENT, "a second read gave other rows than the first"))));
+        }
+        return forgetResults().thenApply(forgotten -> {
+            throw new TaskFailedException(new Result.Lost(List.of()));
+        });
+    }
+
     /** Drops the results that the raised disputes put in doubt, once the round that used them has ended. */
     public CompletableFuture<Void> forgetResults() {
         if (raised.isEmpty()) {
@@ -111,12 +131,15 @@ public final class Disputes {
             BitSet shards = drilled.get(outcome.scan().chunk());
             return !archive || wholeArchive || (shards != null && shards.intersects(raised));
         }
-        return kept.result() instanceof CompareResult || kept.result() instanceof ManifestResult.Paged;
+        return switch (kept.result()) {
+            case CompareResult _, ManifestResult.Paged _, ProofSums _, SelectedSums _, TenantSums _ -> true;
+            default -> false;
+        };
     }
 
-    /** A worker with a lasting fault would bear out its own scan, and have sound rows listed as altered. */
-    WorkerChoice secondReader(CompareTask.Extract task) {
-        Set<String> first = task.scans().stream()
+    /** A worker with a lasting fault would bear out its own scan, and have sound rows listed as altered or lost. */
+    WorkerChoice secondReader(List<Task.Stored> scans) {
+        Set<String> first = scans.stream()
                 .map(scan -> scannedBy.get(scan.summary()))
                 .filter(Objects::nonNull)
                 .collect(Collectors.toSet());

@@ -17,6 +17,7 @@ import shardproof.ledger.TaskCommand;
 import shardproof.task.Assignment;
 import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
+import shardproof.task.ProofTask;
 import shardproof.task.Report;
 import shardproof.task.Result;
 import shardproof.task.ScanResult;
@@ -103,7 +104,8 @@ public final class TaskCache {
                         scan,
                         choice -> schedule(id, owner, task, choice),
                         choice -> schedule(session.environment.randomId(), owner, task, choice));
-            case CompareTask.Extract read -> schedule(id, owner, task, session.disputes.secondReader(read));
+            case CompareTask.Extract read -> schedule(id, owner, task, session.disputes.secondReader(read.scans()));
+            case ProofTask.SumScanned read -> schedule(id, owner, task, session.disputes.secondReader(read.scans()));
             default -> schedule(id, owner, task, WorkerChoice.any());
         };
     }

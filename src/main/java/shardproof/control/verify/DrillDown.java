@@ -44,9 +44,14 @@ import shardproof.workstore.Ref;
  * until one has found more keys than the cap or has explained the whole difference. The shards make their attempts
  * together, so that an archive file which spans many of them is read once for all.
  */
-public record DrillDown(Session session, TaskFailures failures, ScanStage.Scans archive, long jobBytes) {
+public final class DrillDown {
     private static final long LEAST_JOIN_BYTES = 8 << 20;
     private static final long MOST_JOIN_BYTES = 2L << 30;
+
+    private final ScanStage sides;
+    private final Session session;
+    private final TaskFailures failures;
+    private final ScanStage.Scans archive;
 
     /** A shard whose sides have been compared. */
     public record Subject(int shard, ScanStage.Source source, Comparison comparison) {}
@@ -83,6 +88,13 @@ public record DrillDown(Session session, TaskFailures failures, ScanStage.Scans 
 
     /** What one read has written for a shard, and its size. */
     private record Written(Join.Input input, int bytes) {}
+
+    public DrillDown(ScanStage sides, ScanStage.Scans archive) {
+        this.sides = sides;
+        this.archive = archive;
+        session = sides.session();
+        failures = sides.failures();
+    }
 
     /** Returns each shard's outcome, which fails if one of the tasks that it needs does. The shards ascend. */
     public Map<Integer, CompletableFuture<Outcome>> start(List<Subject> subjects) {
@@ -158,14 +170,14 @@ public record DrillDown(Session session, TaskFailures failures, ScanStage.Scans 
             int owner, ScanStage.Scans scans, String leadsId, Supplier<CompletableFuture<Ref>> leads) {
         Side side = Side.of(owner);
         int cap = session.job.offenderCap();
-        List<ScanStage.Scans> batches = scans.batches(jobBytes);
+        List<ScanStage.Scans> batches = scans.batches(sides.listing().bytes());
         return failures.all(batches.stream()
                         .map(batch -> session.scans.watchSecondRead(
                                 owner,
                                 session.run(
                                         owner,
                                         CompareTask.Extract.class,
-                                        List.of(batch.stored(), leadsId, cap),
+                                        sides.identityOf(List.of(batch.stored(), leadsId, cap)),
                                         () -> leads.get()
                                                 .thenApply(ref -> new CompareTask.Extract(
                                                         side, batch.stored(), batch.bytes(), ref)))))
@@ -208,12 +220,11 @@ public record DrillDown(Session session, TaskFailures failures, ScanStage.Scans 
                 .thenApply(parts -> afterJoin(progress, parts));
     }
 
-    /** A top-up passes if each of its keys is extra, since it joins them without their source. */
     private static boolean mayPass(Subject subject, List<CompareResult.Joined> parts) {
         return subject.comparison().unequal() == 0
                 && parts.stream()
-                        .flatMap(part -> part.totals().entrySet().stream())
-                        .allMatch(total -> total.getKey() == Offender.Kind.EXTRA || total.getValue() == 0);
+                        .flatMap(part -> part.totals().values().stream())
+                        .allMatch(total -> total == 0);
     }
 
     private CompletableFuture<List<CompareResult.Joined>> join(

@@ -210,7 +210,7 @@ final class Round {
         }
         phase("drilling down", damaged.size());
         ScanStage.Scans archive = stage.archive().join().scans();
-        return new DrillDown(session, failures, archive, listing.bytes())
+        return new DrillDown(sides, archive)
                 .start(damaged.stream()
                         .map(found -> new DrillDown.Subject(
                                 found.shard(), found.source(), found.facts().comparison()))

@@ -77,6 +77,8 @@ public record ProofRunner(TaskContext context, TaskStores stores, InputReader re
                     keys -> new SecondRead(context, stores, reader)
                             .read(
                                     targets,
+                                    task.pick().keys() != null
+                                            && !task.pick().keys().others(),
                                     (target, open, role) -> rows.add(
                                             target.scanned().entry().file(),
                                             requireNonNull(

@@ -1,7 +1,5 @@
 package shardproof.worker.runtime;
 
-import shardproof.job.RangeBounds;
-import java.util.Objects;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.cache.Cache;
@@ -12,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +26,7 @@ import shardproof.input.archive.ArchiveTable;
 import shardproof.input.folder.FolderInput;
 import shardproof.job.Job;
 import shardproof.job.Layout;
+import shardproof.job.RangeBounds;
 import shardproof.job.ShardRule;
 import shardproof.manifest.FileFingerprints;
 import shardproof.reconcile.Leads;

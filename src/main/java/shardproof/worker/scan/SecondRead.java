@@ -111,8 +111,15 @@ public record SecondRead(TaskContext context, TaskStores stores, InputReader rea
     }
 
     public void read(List<Target> targets, Parse parse) throws IOException {
+        read(targets, false, parse);
+    }
+
+    /** With {@code fewRows}, most rows may be read no further than their keys. */
+    public void read(List<Target> targets, boolean fewRows, Parse parse) throws IOException {
         reader.forEach(
-                targets.stream().filter(Target::isFetchedWhole).toList(),
+                targets.stream()
+                        .filter(target -> target.isFetchedWhole(fewRows))
+                        .toList(),
                 Target::file,
                 this::tell,
                 (target, fetched) -> {
@@ -122,7 +129,11 @@ public record SecondRead(TaskContext context, TaskStores stores, InputReader rea
                     }
                     parse(target, fetched::content, parse);
                 });
-        readInBlocks(targets.stream().filter(target -> !target.isFetchedWhole()).toList(), parse);
+        readInBlocks(
+                targets.stream()
+                        .filter(target -> !target.isFetchedWhole(fewRows))
+                        .toList(),
+                parse);
     }
 
     /** Fetches only the blocks that are parsed, for a read that may need no more than a file's footer. */

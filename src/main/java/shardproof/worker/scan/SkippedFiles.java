@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.FileRole;
@@ -89,7 +88,7 @@ final class SkippedFiles {
                 && sha256 != null
                 && extent != null
                 && extent.isIntact()
- && range.stream().allMatch(extent::misses)) {
+                && range.stream().allMatch(extent::misses)) {
             outside.put(
                     file.entry().file(), new Known(sha256, record.checksums().copy(), extent));
         }

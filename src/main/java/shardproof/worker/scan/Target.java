@@ -100,8 +100,9 @@ public record Target(
         return groups;
     }
 
-    boolean isFetchedWhole() {
-        return Stores.isRemote(file().path()) && (wantedRows == null || file().size() <= MOST_WHOLE_REMOTE_BYTES);
+    boolean isFetchedWhole(boolean fewRows) {
+        return Stores.isRemote(file().path())
+                && ((wantedRows == null && !fewRows) || file().size() <= MOST_WHOLE_REMOTE_BYTES);
     }
 
     public long mostHelpers() {

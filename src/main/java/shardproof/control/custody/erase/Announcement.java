@@ -3,6 +3,7 @@ package shardproof.control.custody.erase;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,7 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
     CompletableFuture<?> examine() {
 
         Job job = scanned.job().job();
-        return scanned.search().selectedAnew(stored).thenCompose(selected -> {
+        return selected().thenCompose(selected -> {
             scanned.sides()
                     .failures()
                     .requireNoneLost(
@@ -99,6 +100,27 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                         later.search().selectedAnew(stored),
                         (then, now) -> partOf(now.selected()).rows()
                                 >= partOf(then.selected()).rows());
+    }
+
+    /** A wrong hash would stay in the remainders, and every later audit would miss rows, so two reads must agree. */
+    private CompletableFuture<SelectedSums> selected() {
+        CompletableFuture<SelectedSums> first = scanned.search().selectedAnew(stored);
+        return total.dryRun
+                ? first
+                : first.thenCompose(one -> scanned.again()
+                        .search()
+                        .selectedAnew(stored)
+                        .thenCompose(other -> {
+                            List<Integer> wrong = Sets.union(
+                                            one.changes().keySet(),
+                                            other.changes().keySet())
+                                    .stream()
+                                    .filter(shard -> !one.changeOf(shard).equals(other.changeOf(shard)))
+                                    .toList();
+                            return wrong.isEmpty()
+                                    ? first
+                                    : scanned.session().disputes.startAgain(wrong);
+                        }));
     }
 
     private SelectedCount.Part partOf(Map<String, Long> byErasure) {

@@ -70,7 +70,8 @@ public final class ErasureUpkeep {
         return find().thenCompose(found -> rows.pending()
                         .thenCompose(pending -> record(rows.made(), log)
                                 .thenCompose(recorded -> new MissingTallies(scanned).count(found, pending))
-                                .thenCompose(counted -> confirmed(finished(found, pending)))
+                                .thenCompose(counted -> readAgain(finished(found, pending)))
+                                .thenCompose(this::confirmed)
                                 .thenCompose(
                                         finished -> Futures.each(seenWhole(found), job -> note(job, found, finished))
                                                 .thenCompose(notes -> log.finish(notes, finished)))
@@ -95,6 +96,17 @@ public final class ErasureUpkeep {
                 .all()
                 .forEach(each -> finished.put(each.id(), isAllThere(each, found) && isDone(each, found, pending)));
         return finished;
+    }
+
+    /** No digest misses a listed row that nobody owes, so one wrong hash would close its erasure. */
+    private CompletableFuture<Map<String, Boolean>> readAgain(Map<String, Boolean> finished) {
+        return !finished.containsValue(true)
+                ? completedFuture(finished)
+                : scanned.again()
+                        .search()
+                        .pending()
+                        .thenApply(again -> Maps.toMap(
+                                finished.keySet(), id -> finished.getOrDefault(id, false) && hasNoneLeft(again, id)));
     }
 
     private CompletableFuture<Map<String, Boolean>> confirmed(Map<String, Boolean> finished) {
@@ -186,9 +198,11 @@ public final class ErasureUpkeep {
     /** One whose list is lost stays open, since no digest shows the rows that nobody owed. */
     private boolean isDone(Erasure erasure, ErasedRows.Found found, SelectedSums pending) {
         String id = erasure.id();
-        return !pending.lost().contains(id)
-                && !pending.left().containsKey(id)
-                && lacksItsRows(scanned.open(), found, id);
+        return hasNoneLeft(pending, id) && lacksItsRows(scanned.open(), found, id);
+    }
+
+    private static boolean hasNoneLeft(SelectedSums pending, String id) {
+        return !pending.lost().contains(id) && !pending.left().containsKey(id);
     }
 
     /** Whether no record from before the erasure was found, and none is missing. */

@@ -29,6 +29,7 @@ import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.ScanStage;
 import shardproof.format.Meanings;
 import shardproof.ledger.JobState;
+import shardproof.manifest.Page;
 import shardproof.reconcile.Comparison;
 import shardproof.rules.Decision;
 import shardproof.rules.Placing;
@@ -44,6 +45,7 @@ import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.Remainder;
 import shardproof.rules.custody.SurplusRule;
 import shardproof.task.ManifestTask;
+import shardproof.task.ScanResult;
 
 /**
  * Tests a job's open obligations in the archive that a round has scanned, each under its own terms. One that has the job's
@@ -65,7 +67,11 @@ public final class ArchiveProofs {
      * @param nodes list every file with owed rows that were found
      * @param proofs what the ledger learns by it, if this is the job's own archive
      */
-    public record Found(OwedRows rows, Set<ScanStage.ArchiveNode> nodes, Proofs proofs) {}
+    public record Found(OwedRows rows, Set<ScanStage.ArchiveNode> nodes, Proofs proofs) {
+        private boolean agreesWith(Found other) {
+            return rows.proved().equals(other.rows.proved()) && rows.differs() == other.rows.differs();
+        }
+    }
 
     public ArchiveProofs(ScanStage sides, ScanStage.Archive archive) {
         this(sides, archive, sides.session().ledger.openErasures(sides.listing().state()));
@@ -90,7 +96,8 @@ public final class ArchiveProofs {
     public CompletableFuture<SortedMap<Integer, Found>> search(Collection<Integer> shards) {
         List<Integer> fresh =
                 shards.stream().filter(shard -> !searched.containsKey(shard)).toList();
-        CompletableFuture<Map<Integer, Found>> batch = fresh.isEmpty() ? completedFuture(Map.of()) : searchAnew(fresh);
+        CompletableFuture<Map<Integer, Found>> batch =
+                fresh.isEmpty() ? completedFuture(Map.of()) : searchAnew(fresh).thenCompose(this::confirmed);
         fresh.forEach(shard -> searched.put(shard, batch.thenApply(found -> requireNonNull(found.get(shard)))));
         return Futures.each(shards, shard -> requireNonNull(searched.get(shard)))
                 .thenApply(all -> {
@@ -145,6 +152,48 @@ public final class ArchiveProofs {
                         shard -> sides.compare(shard, ScanStage.Source.NONE, archive)
                                 .thenAccept(comparison -> compared.put(shard, comparison)))
                 .thenApply(done -> compared);
+    }
+
+    /** One wrong hash would report sound rows as lost, so whatever a failed search rests on is computed a second time. */
+    private CompletableFuture<Map<Integer, Found>> confirmed(Map<Integer, Found> first) {
+        List<Integer> failed = first.values().stream()
+                .map(Found::rows)
+                .filter(rows -> rows.differs() || !rows.unproved().isEmpty())
+                .map(OwedRows::shard)
+                .sorted()
+                .toList();
+        if (failed.isEmpty()) {
+            return completedFuture(first);
+        }
+        return misscanned(presentAmong(failed))
+                .thenCompose(wrong -> !wrong.isEmpty()
+                        ? completedFuture(wrong)
+                        : new ArchiveProofs(sides.again(), archive, erasures)
+                                .searchAnew(failed)
+                                .thenApply(second -> failed.stream()
+                                        .filter(shard -> !requireNonNull(first.get(shard))
+                                                .agreesWith(requireNonNull(second.get(shard))))
+                                        .toList()))
+                .thenCompose(wrong -> wrong.isEmpty()
+                        ? completedFuture(first)
+                        : sides.session().disputes.startAgain(wrong));
+    }
+
+    /** Those of the shards whose rows, read again, do not give the scans' digest. */
+    private CompletableFuture<List<Integer>> misscanned(List<Integer> shards) {
+        return compare(shards).thenCombine(new RereadRows(sides, archive).all(shards), (scanned, read) -> {
+            List<Integer> wrong = shards.stream()
+                    .filter(shard -> !read.rowsOf(shard)
+                            .equals(requireNonNull(scanned.get(shard)).archive()))
+                    .toList();
+            if (!wrong.isEmpty()) {
+                archive.scans().all().stream()
+                        .map(ScanResult.Scanned::chunk)
+                        .filter(chunk -> read.pages().stream().map(Page::span).anyMatch(chunk.span()::mayOverlap))
+                        .forEach(chunk -> sides.session().disputes.noteDrilled(chunk, wrong));
+            }
+            return wrong;
+        });
     }
 
     private CompletableFuture<Map<Integer, Found>> searchAnew(List<Integer> shards) {

@@ -87,6 +87,11 @@ public record ScannedArchive(ScanStage sides, ScanStage.Archive archive, OpenEra
         return forgettingLosses(sides, step);
     }
 
+    /** See {@link ScanStage#again}. */
+    public ScannedArchive again() {
+        return new ScannedArchive(sides.again(), archive, open, fence);
+    }
+
     /** A search for the job's own records. */
     public ErasedRows search() {
         return search(open.custody());

@@ -93,24 +93,30 @@ record ScannedFiles(ScanStage sides, Map<Integer, ScanStage.Scans> byOwner) impl
                             SecondLook.at(sides.session(), FileRole.ARCHIVE).waived())
                     .sum(pick, records);
         }
-        Job table = pick.reading().table();
-        boolean amongCompared = Placing.of(table).equals(Placing.of(job))
-                && ProofRule.includes(job.range(), job.columns(), table.range());
         List<CompletableFuture<ProofSums>> parts = new ArrayList<>();
         records.stream()
                 .collect(Collectors.groupingBy(this::ownerOf, TreeMap::new, Collectors.toList()))
-                .forEach((owner, own) -> {
-                    List<Integer> shards = SearchedFiles.shardsOf(own);
-                    for (ScanStage.Scans batch :
-                            scansOf(owner).batches(sides.listing().bytes())) {
-                        parts.add(sum(
-                                owner,
-                                batch,
-                                new ProofTask.SumScanned(batch.stored(), pick, shards, amongCompared),
-                                ProofSums.NONE));
-                    }
-                });
+                .forEach((owner, own) -> parts.addAll(partsOf(owner, pick, SearchedFiles.shardsOf(own))));
         return sides.failures().all(parts).thenApply(ProofSums::of);
+    }
+
+    /** The same for whole shards of the archive, and a pick that reads it as the scans did. */
+    CompletableFuture<ProofSums> sumArchived(ProofTask.Pick pick, List<Integer> shards) {
+        return sides.failures().all(partsOf(FileRole.ARCHIVE, pick, shards)).thenApply(ProofSums::of);
+    }
+
+    private List<CompletableFuture<ProofSums>> partsOf(int owner, ProofTask.Pick pick, List<Integer> shards) {
+        Job job = sides.session().job;
+        Job table = pick.reading().table();
+        boolean amongCompared = Placing.of(table).equals(Placing.of(job))
+                && ProofRule.includes(job.range(), job.columns(), table.range());
+        return scansOf(owner).batches(sides.listing().bytes()).stream()
+                .map(batch -> sum(
+                        owner,
+                        batch,
+                        new ProofTask.SumScanned(batch.stored(), pick, shards, amongCompared),
+                        ProofSums.NONE))
+                .toList();
     }
 
     @Override
@@ -177,7 +183,8 @@ record ScannedFiles(ScanStage sides, Map<Integer, ScanStage.Scans> byOwner) impl
     private <R extends Result> CompletableFuture<R> sum(
             int owner, ScanStage.Scans batch, Task.Kept<R> task, R nothing) {
         Session session = sides.session();
-        CompletableFuture<R> sums = session.scans.watchSecondRead(owner, session.run(owner, task, task));
+        CompletableFuture<R> sums =
+                session.scans.watchSecondRead(owner, session.run(owner, task, sides.identityOf(task)));
         return sums.exceptionallyCompose(failure -> TaskFailedException.of(failure) instanceof Result.Lost lost
                         && !lost.names().isEmpty()
                         && lost.contradiction() == null

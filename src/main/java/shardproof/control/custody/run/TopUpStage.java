@@ -8,15 +8,18 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.control.custody.proof.ArchiveProofs;
 import shardproof.control.custody.proof.BaseSearch;
 import shardproof.control.custody.proof.ErasedRows;
+import shardproof.control.custody.proof.RereadRows;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.scans.ScanStage;
@@ -41,6 +44,7 @@ import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.TopUpRule;
 import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
+import shardproof.task.ProofSums;
 import shardproof.task.SelectedSums;
 
 /** Gathers the facts for the {@link TopUpRule}, for the shards that owe rows and whose sides differ. */
@@ -89,6 +93,17 @@ final class TopUpStage {
         /** How many keys are looked up in the archive. */
         long sought() {
             return (namesKeys() ? later.rows() : found.facts().comparison().archive()).count();
+        }
+
+        Candidate withAllKeys() {
+            return new Candidate(found, later, parts, false);
+        }
+
+        /** The search of the source has shown whether the later keys repeat among themselves. */
+        boolean isConfirmedBy(ProofSums withLaterKeys) {
+            return namesKeys()
+                    && found.facts().comparison().repeats() == 0
+                    && withLaterKeys.give(found.shard(), later.rows());
         }
 
         boolean needsJoin() {
@@ -254,23 +269,55 @@ final class TopUpStage {
     /** Completes, never with a failure, once each shard's comparison has ended. */
     private CompletableFuture<Void> join(
             List<Candidate> search, Map<Integer, CompletableFuture<ShardComparison>> compared) {
-        var drillDown = new DrillDown(
-                session,
-                sides.failures(),
-                stage.archive().join().scans(),
-                sides.listing().bytes());
+        return join(sides, search, compared)
+                .thenCompose(passed -> unconfirmed(passed)
+                        .thenCompose(doubted -> join(
+                                sides.again(),
+                                doubted.stream().map(Candidate::withAllKeys).toList(),
+                                compared))
+                        .exceptionally(failure -> {
+                            passed.forEach(each ->
+                                    compared.put(each.found().shard(), CompletableFuture.failedFuture(failure)));
+                            return List.of();
+                        }))
+                .thenRun(() -> {});
+    }
+
+    /** Replaces each shard's comparison, and returns those that are top-ups as far as this join shows. */
+    private CompletableFuture<List<Candidate>> join(
+            ScanStage reads, List<Candidate> search, Map<Integer, CompletableFuture<ShardComparison>> compared) {
         var outcomes = sides.failures()
                 .all(search.stream().map(this::subject).toList())
-                .thenApply(drillDown::start);
+                .thenApply(new DrillDown(reads, stage.archive().join().scans())::start);
         return Futures.each(search, candidate -> {
                     int shard = candidate.found().shard();
                     CompletableFuture<ShardComparison> joined = outcomes.thenCompose(
                                     all -> requireNonNull(all.get(shard)))
                             .thenApply(outcome -> after(candidate, outcome));
                     compared.put(shard, joined);
-                    return joined.handle((_, _) -> true);
+                    return joined.handle((found, failure) -> Optional.of(candidate)
+                            .filter(_ -> failure == null && found.facts().topUp() != null));
                 })
-                .thenRun(() -> {});
+                .thenApply(all -> all.stream().flatMap(Optional::stream).toList());
+    }
+
+    /**
+     * The owed rows have no source that could vouch for a join, or for the key index that has guided it. So the archive's keys
+     * are read without the index, and the rows with later keys must be just the later rows. Returns the shards for which
+     * that shows nothing, and whose keys must all be joined anew.
+     */
+    private CompletableFuture<List<Candidate>> unconfirmed(List<Candidate> passed) {
+        List<Candidate> named = passed.stream()
+                .filter(each -> each.namesKeys() && each.sought() > 0)
+                .toList();
+        return new RereadRows(sides, stage.archive().join())
+                .withKeys(named.stream()
+                        .collect(Collectors.toMap(
+                                each -> each.found().shard(),
+                                each -> each.later().keys())))
+                .thenApply(picked -> passed.stream()
+                        .filter(each -> each.sought() > 0 && !each.isConfirmedBy(picked))
+                        .toList());
     }
 
     /** Where the digests fit, only repeats are sought, so the source is left out of the join. */
