@@ -64,3 +64,37 @@ Jobs that differ in their columns or range still get `unaccounted`. So does an a
   an unreadable file. The checker allows that only beside a `doubt`, so it seems too strict there.
 
 **Tests.** `OvertakenRunsTest` and `TwinAuditTest`.
+
+## A tester's second look
+
+A tester (a model) tried these fixes through the launcher, and then recorded clients under faults again.
+
+| Tried | Result |
+|---|---|
+| The second job had listed a late file that the release lacks | A wrong pass, [now fixed but for markers](bugs/other-jobs-release-hides-late-file.md) |
+| The other job retires its release | The second job is `unaccounted` again, and no act ends that. Trusting the retirement was rejected, because no audit would then test a release that the second job has forgotten. It is a known issue. |
+| The count 0 and a mistyped path, on a released shard | VERIFIED, even beside a late file under the true path. The certificate names the released path and snapshot, the release printed nothing, and the mended job file found the late file. |
+| A run with `release` is served again | The voided shard gets a second release, for its new certificate, as it would by a second command. The others get none. |
+| A job of 0.8.0 that mixes an export with a table | With `direct: true` it is VERIFIED. Without, a shard that was released from its table is still VERIFIED by that release, and is not refused. |
+| `plan` after a released table has been dropped | It reports a problem, since it knows no ledger. `--shards` leaves the shard out. |
+
+`PartialRestoresTest` had failed once in its case `repeat`. That was no race. The commit lay between the one that made erasures lists of rows and the one that adapted their tests, in which `retire` took the place of that case.
+
+### The records
+
+With restores, the first two records passed only 10 claims and none. A restore gives blanks to the load's large idle job, and its blanks stop every gate. So the tester's copy of the load follows the
+refusal's advice: it withdraws that job's blanks, verifies the other jobs that have some, and restores less than half as often. The checker is unchanged.
+
+| Record | Load | Faults | Claims passed | Reports |
+|---|---|---|---|---|
+| 1 | Restores | 13 | 10 | A silence of 45 s, and an exit status |
+| 2 | Restores, work store on S3 | 13 | 0 | None |
+| 3 | Restores, with the advice | 13 | 7 | A silence of 47 s |
+| 4 | Work store on S3 | 12 | 67 | A silence of 31 s |
+| 5 | Restores, with the advice, work store on S3 | 13 | 24 | None |
+| 6 | Plain | 15 | 122 | None |
+
+- Each silence followed a restart that a majority needed. Records 1 to 4 ran in pairs on eight cores, beside builds and tests, and in the first the nodes took 12 to 18 s only to listen. That fits the known issue of starved control nodes.
+  Records 5 and 6 ran singly, though not on idle cores, and the same faults took 17 and 20 s, just within the checker's 20 s. No record ran on an idle machine, so a slower start is not ruled out.
+- The exit status was 0 for an audit of only retired shards. The manual says that `retired` affects no exit status, so the checker is wrong there.
+- In record 6, the checker caught all 16 kinds of planted violation. In record 5 it counted 15, and reported the last under the label that it uses after a restore.

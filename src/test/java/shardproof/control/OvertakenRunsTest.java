@@ -98,6 +98,18 @@ class OvertakenRunsTest extends OnSite {
     }
 
     @Test
+    void aRunThatIsServedAgainReleasesOnlyTheNewVerdictAgain() throws IOException {
+        SlowLog log = lead();
+        log.holdNext(Command.Finish.class);
+        long run = site.start(false, true);
+
+        log.overtake(() -> log.voidShard(1));
+
+        assertEndsWell(run);
+        assertThat(site.status().shards()).map(ShardStatus::releases).containsExactly(1, 2, 1);
+    }
+
+    @Test
     void aRunEndsAlthoughEachOfItsEndsIsOvertaken() throws IOException {
         SlowLog log = leadAndRelease();
         log.voidsBeforeEachEnd = true;

@@ -329,7 +329,7 @@ final class SimulationPromises {
         boolean verified = answer.verdict() == Verdict.VERIFIED;
         // A list that is cut off may end before the extra key. Then checkVerdict has seen that none is reported.
         if (rows(left) < rows(released.source())
-                || (extra && !cutOff && !holdsRows(released.source(), left))
+                || (extra && !cutOff && !sameBytes && !holdsRows(released, left))
                 || (cutOff && anyGone(released, left))
                 || (verified && !rowsOf(left).containsAll(rowsOf(released.source())))) {
             return Set.of(Verdict.REFUSED);
@@ -343,15 +343,17 @@ final class SimulationPromises {
     }
 
     /** Whether a verdict on these files could call released rows extra, or pass without them. */
-    private static boolean endangersHistory(Covered released, List<Version> source, SimulationAnswer answer, Job job) {
+    private boolean endangersHistory(Covered released, List<Version> source, SimulationAnswer answer, Job job) {
         return rows(source) < rows(released.source())
-                || (answer.offenders().containsValue(Offender.Kind.EXTRA) && !holdsRows(released.source(), source))
+                || (answer.offenders().containsValue(Offender.Kind.EXTRA) && !holdsRows(released, source))
                 || answer.offenders().size() > job.offenderCap();
     }
 
-    /** No released key can be extra then, whatever became of the files. */
-    private static boolean holdsRows(List<Version> released, List<Version> now) {
-        return Multisets.containsOccurrences(HashMultiset.create(rowsOf(now)), HashMultiset.create(rowsOf(released)));
+    /** No released key can be extra then, whatever became of the files. A top-up's files lack the rows of its base. */
+    private boolean holdsRows(Covered released, List<Version> now) {
+        return Objects.requireNonNull(shards().get(released.shard()).release()).source().topUp() == null
+                && Multisets.containsOccurrences(
+                        HashMultiset.create(rowsOf(now)), HashMultiset.create(rowsOf(released.source())));
     }
 
     private static boolean keepsBytes(List<Version> before, List<Version> now) {
@@ -500,7 +502,7 @@ final class SimulationPromises {
                     rows(covered.source()) >= rows(kept.source())
                             && (reported == null
                                     || reported.totals().getOrDefault(Offender.Kind.EXTRA, 0L) == 0
-                                    || (holdsRows(kept.source(), covered.source())
+                                    || (holdsRows(kept, covered.source())
                                             && String.valueOf(decision.reason()).contains("keep"))),
                     HISTORY,
                     "%s",
