@@ -147,6 +147,10 @@ The promise is that a released key is never listed as `extra`, and the rule on a
 So the model was wrong: it used the files' bytes as a stand-in for their rows. It now allows such a list only if the source still holds
 every released row, and then also demands that the reason says to keep the rows. Refusing in the product instead would have hidden a true key for no gain.
 
+A second model read this change, and agrees that the model was wrong. An `extra` key is in no source file, so it cannot be a released one while the source holds every released row.
+The change was too wide in one case. The files of a released top-up lack the rows of its base, so holding their rows shows nothing about those. After such a release the former rule applies again.
+The second model also read the changes to `LedgerGuardsTest`, which still names every command and field exactly. Only `overtaken` has left `Subtract`, and a stored entry that has it is read without it.
+
 ## Tests that changed with the one list of advice, read by a second model
 
 Session 1. `StatusPageTest` and `StatusPageOnClusterTest` match the service's sentences in place of the page's, for the same shards. The page no longer counts the misplaced rows without a copy, and the test still requires exactly one marked key.

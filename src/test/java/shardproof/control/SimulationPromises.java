@@ -351,7 +351,10 @@ final class SimulationPromises {
 
     /** No released key can be extra then, whatever became of the files. A top-up's files lack the rows of its base. */
     private boolean holdsRows(Covered released, List<Version> now) {
-        return Objects.requireNonNull(shards().get(released.shard()).release()).source().topUp() == null
+        return Objects.requireNonNull(shards().get(released.shard()).release())
+                                .source()
+                                .topUp()
+                        == null
                 && Multisets.containsOccurrences(
                         HashMultiset.create(rowsOf(now)), HashMultiset.create(rowsOf(released.source())));
     }
