@@ -88,3 +88,19 @@ These runs prove less than they seem to. In the same hours, testers found [two](
 
 The moves have no `retire`, waiver, `forget`, shard map, race or kill. Bundles are written and restored by the real code, but not unsealed, since sealing alone takes a fifth of the time.
 Clones take about three fifths.
+
+## After erasures became lists
+
+Session 1 of the round after 0.8.0. Seeds 700,000 to 701,999 ran on `075ea73b`, before the last fixes of erasures. Six of the 2,000 failed, all as
+"a sound shard passes its audit", and none by passing a loss. They are not traced, and not compared with 0.8.0. These steps repeat them with `#replay`:
+
+| Seed | Steps |
+|---|---|
+| 700103 | `START 6 26, ACCEPT 0 48, TOP_UP 2 95, LOOK 1 107, MEND 0 43` |
+| 700106 | `START 4 18, ERASE 0 46, ERASE 4 118, WITHDRAW 1 49` |
+| 700696 | `START 3 44, ERASE 8 89, MIGRATE 1 0, TOP_UP 2 83, ERASE 0 100, TOP_UP 2 83, TOP_UP 0 26, PUT_BACK 3 85, ERASE 4 106` |
+| 700791 | `START 2 114, ERASE 0 47, ERASE 6 72, ERASE 0 58, CARRY_OUT 3 106, TOP_UP 0 90` |
+| 701298 | `ERASE 2 108, WITHDRAW 3 2, ERASE 8 101, REPEAT 3 64, REPEAT 5 35` |
+| 701310 | `TOP_UP 4 97, ERASE 4 75, ERASE 6 23, TOP_UP 6 58, WITHDRAW 0 43` |
+
+Five hundred seeds took two minutes on a shared machine of 32 cores, so 20,000 need over an hour there. They should start early, on a frozen copy.
