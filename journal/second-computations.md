@@ -39,6 +39,8 @@ It used to go back to the pool, and repeat its error in each later task.
 Two finders see each batch, and must agree. From then on the extent carries a checksum, through the merge of threads, the stored record and every job that inherits it. The job that skips tests it against two copies of its range.
 Reading the range's column again before a skip would have undone the point of skipping.
 
+The second finder costs a job with a range 5 ns a row, timed in a loop on busy cores. That is 0.14% of the time for a wide row, and more for a narrow one, which was not timed. A job without a range pays nothing.
+
 ## Audits and erasures
 
 A digest that matches needs no second opinion, since an error cannot make 128 bits agree. A digest that does not match does. So only a *failed* search for owed rows is confirmed, in two steps:
