@@ -200,7 +200,7 @@ Session 1. The findings come from reading, by a second model. No bug was planted
 The lost property matters on Amazon, if one file between two others gets a new key after `verify` and that key is then disabled. The sample caught this in a small archive, and the record does not.
 It is now a known bug with a test, `KeysAndReplicasTest.onAmazonOneFileThatIsEncryptedAnewIsFound`.
 
-## Three more changes, read by a model that did not write them
+## Four more changes, read by a model that did not write them
 
 Session 1.
 
@@ -209,3 +209,4 @@ Session 1.
 | The careless operator's model, for seed -5327 | It is wider, and rightly so. A whole export passes only beside an accepted row, and only if the archive's other rows are exactly the owed ones that the export lacks. |
 | `SimulationPromises.holdsRows` is false after a released top-up | Stricter. It restores the former rule for that case. |
 | `batchesListOnlyTheirOwnShards` became `batchesSkipTheFilesOfOtherShards` | **Weaker, on purpose.** A page may now hold other shards' keys, though whole pages of them must be skipped. A listing for each shard had made 50 small shards 13 times slower. The test was written the same day, and concerns cost, not safety. |
+| `ErasureTest` counts four reads instead of three | As strict. The count is still exact, and the fourth read is the new confirmation of the erased rows. |
