@@ -161,8 +161,15 @@ class WalkThroughTest {
         assertThat(out).containsSubsequence("remove_bucket", "2 VERIFIED", "2 VERIFIED");
     }
 
-    private static String guard(String path) {
-        return Json.MAPPER.writeValueAsString(Map.of("path", path, "etag", "93b885adfe0da089cdf634904fd59f71")) + "\n";
+    private String guard(String path) {
+        return Json.MAPPER.writeValueAsString(Map.of(
+                        "path",
+                        path,
+                        "etag",
+                        "93b885adfe0da089cdf634904fd59f71",
+                        "at",
+                        List.of(environment.get("AWS_ENDPOINT_URL"))))
+                + "\n";
     }
 
     private List<String> files(String folder) throws IOException {
