@@ -103,4 +103,8 @@ Session 1 of the round after 0.8.0. Seeds 700,000 to 701,999 ran on `075ea73b`, 
 | 701298 | `ERASE 2 108, WITHDRAW 3 2, ERASE 8 101, REPEAT 3 64, REPEAT 5 35` |
 | 701310 | `TOP_UP 4 97, ERASE 4 75, ERASE 6 23, TOP_UP 6 58, WITHDRAW 0 43` |
 
+Of the next 500, seed 702346 failed as "an erased row that is back never passes": `ERASE 8 79, ERASE 0 32, MEND 0 71, ERASE 4 99`. A row is redacted, deleted,
+put back, accepted and redacted again. The audit passes its redacted form, which the model still forbids because of the deletion. By the trace the model is wrong,
+since the open redaction asks for just that form. The model is unchanged, and nobody else has read the trace.
+
 Five hundred seeds took two minutes on a shared machine of 32 cores, so 20,000 need over an hour there. They should start early, on a frozen copy.
