@@ -135,11 +135,26 @@ public final class CompareStage {
             listed = AuditRule.RETIRED;
         }
         if (listed != null) {
-            throw TaskFailedException.finding(listed);
+            TaskFailedException refused = TaskFailedException.finding(listed);
+            return (listed.code() == Code.EXPORT_UNFINISHED ? scanAhead(shard) : Futures.done())
+                    .thenCompose(scanned -> CompletableFuture.failedFuture(refused));
         }
         CompletableFuture<ScanStage.Source> source = sides.source(shard);
         return failures.all(List.of(source.thenRun(() -> {}), archive().thenRun(() -> {})))
                 .thenCompose(read -> compare(shard, source.join(), null, true));
+    }
+
+    /**
+     * Scans what an unfinished export has so far, and the archive, so that its verdict will wait only for the last files. A fault
+     * of the source goes unreported, since its file may be half written.
+     */
+    private CompletableFuture<?> scanAhead(int shard) {
+        if (audit || judgesAgain || listing.state().shard(shard).standing() != null) {
+            return Futures.done();
+        }
+        var quiet = new ScanStage(session, listing, new TaskFailures(), sides.evidence(), sides.meter());
+        return Futures.each(
+                List.of(quiet.scan(shard), archive()), step -> TaskFailures.succeeds(step.thenRun(() -> {})));
     }
 
     /** The same comparison, as one of another source that the archive equals. Its files need not exist any more. */

@@ -12,6 +12,7 @@ import shardproof.format.FileFault;
 import shardproof.input.Split;
 import shardproof.job.FileRole;
 import shardproof.job.ShardRule;
+import shardproof.job.Staging;
 import shardproof.manifest.FileEntry;
 import shardproof.reconcile.BlockChecksums;
 import shardproof.reconcile.FileRecord;
@@ -78,7 +79,8 @@ final class FileScans {
                 done[number] = known;
                 continue;
             }
-            FileRole role = context.inputOf(split).roleOf(split);
+            FileRole role = Staging.unlessStaged(
+                    split.file().path(), context.inputOf(split).roleOf(split));
             if (role instanceof FileRole.Data data) {
                 done[number] = skipped.asIfRead(split.identity(), data, context.job, nextSerial);
                 if (done[number] == null) {
