@@ -234,6 +234,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [One listing during a compaction misled an act](compaction-misleads-erase.md)
 - [A copied source was taken for its archive](copied-source-taken-for-archive.md)
 - [Workers on an exact copy do not notice rot in the original](copy-with-the-same-listing.md)
+- [A count stood for a set of files](count-stands-for-a-set-of-files.md)
 - [A damaged file of a live archive was blamed on the writers](damaged-live-file-loops-audit.md)
 - [A default could be changed in two edits](default-changes-in-two-edits.md)
 - [An audit took a default that an edit could not](default-explains-damage-away.md)
@@ -380,6 +381,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [An unfinished export stayed VERIFIED if an earlier version had released it](old-release-of-unfinished-export.md)
 - [An older bundle took a job that 0.7.0 had restored back to its abandoned archive](older-070-bundle-moves-job-back.md)
 - [An older bundle sent a job with only checks back to its old archive](older-bundle-moves-checked-job-back.md)
+- [One worker alone asked another job's store about replication](one-worker-asks-about-replication.md) (**left open**)
 - [One worker's view hid the replication of deletions](one-worker-hides-replication.md)
 - [Rows that 0.7.0 accepted beside an open erasure were not owed](open-erasure-hides-loss-after-upgrade.md)
 - [Any open erasure let the gate pass a top-up with erased rows](open-erasure-lets-erased-top-up-pass.md)

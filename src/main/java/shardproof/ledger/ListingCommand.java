@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
@@ -27,6 +28,8 @@ public sealed interface ListingCommand extends Command.OfJob {
      * @param emptied the released shards whose source has no data file left; absent in format 1
      * @param live null unless the job says {@code archive.live} and the listing's new files were read
      * @param shards in ascending order, those that {@code sources} and {@code dataFiles} tell of; null for all
+     * @param left by shard, the listing's digest without markers, where that of the released files stands for it in {@code sources}
+     * @param outgrown by shard, the manifests of other jobs' releases of its source that lack a listed file
      */
     @JsonTypeName("Observe")
     record Observe(
@@ -42,8 +45,16 @@ public sealed interface ListingCommand extends Command.OfJob {
             Stamp stamp,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            List<Integer> shards)
+            List<Integer> shards,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Digest> left,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Set<String>> outgrown)
             implements ListingCommand {
+        public Observe {
+            left = Objects.requireNonNullElse(left, Map.of());
+            outgrown = Objects.requireNonNullElse(outgrown, Map.of());
+        }
+
         public Observe(
                 String job,
                 String revision,
@@ -55,7 +66,9 @@ public sealed interface ListingCommand extends Command.OfJob {
                 @Nullable LiveArchive live,
                 Strays strays,
                 Stamp stamp) {
-            this(job, revision, archive, sources, dataFiles, causes, emptied, live, strays, stamp, null);
+            this(
+                    job, revision, archive, sources, dataFiles, causes, emptied, live, strays, stamp, null, Map.of(),
+                    Map.of());
         }
 
         /** Null if the shard's source was not listed. */

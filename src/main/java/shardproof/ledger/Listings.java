@@ -69,7 +69,11 @@ final class Listings {
                     shard,
                     shards.get(shard)
                             .withListing(
-                                    source, ownFiles == null ? state.archiveFiles() : ownFiles.get(shard), dataFiles));
+                                    source, ownFiles == null ? state.archiveFiles() : ownFiles.get(shard), dataFiles)
+                            .withLeftFiles(
+                                    command.sourceOf(shard) == null
+                                            ? state.leftFiles()
+                                            : command.left().get(shard)));
         }
         archiveFiles = command.archive();
         if (command.shards() == null) {

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableSortedMap;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import shardproof.job.Job;
@@ -32,7 +33,8 @@ public record Trails(Map<Integer, Trail> shards) {
                 (shard, trail) -> trail.listed(
                         job.sources().get(shard).path(),
                         before.get(shard),
-                        requireNonNull(command.dataFilesOf(shard))));
+                        requireNonNull(command.dataFilesOf(shard)),
+                        command.outgrown().getOrDefault(shard, Set.of())));
     }
 
     Trails decided(Collection<Integer> decided, List<ShardState> before, List<ShardState> after) {

@@ -47,8 +47,12 @@ public record Release(
         this(basis, certificate, receipt, terms, origin, null, null, null, null);
     }
 
-    /** A {@link Decision#READER} has found no fault in the source, and no trace of an unfinished export, while it had so many of the released data files. */
-    public record Reading(int reader, long dataFiles) {}
+    /**
+     * A {@link Decision#READER} has found no fault in the source, and no trace of an unfinished export.
+     *
+     * @param files the release's own digest if just its files were listed, and otherwise {@link ShardState#leftFiles}; null if it is not known
+     */
+    public record Reading(int reader, @Nullable Digest files) {}
 
     /** The envelopes as the releasing deployment signed them, and its public key as PEM. */
     public record Origin(String publicKey, String certificate, String receipt) {

@@ -24,6 +24,7 @@ import shardproof.reconcile.Verdict;
  * @param sourceFiles the digest of the source's last listing, or of the released one if files have only been removed
  * @param archiveFiles under {@code archive.live}, the digest of the archive files that last held the shard's rows
  * @param dataFiles how many data files the source had at its last listing
+ * @param leftFiles the digest of that listing without its markers, if it had released files but was not the release's own
  * @param raisedBecause why the decision's generation ended
  * @param releases the open ones, oldest first. Each holds every row of those before it.
  */
@@ -32,6 +33,7 @@ public record ShardState(
         @Nullable Digest sourceFiles,
         @Nullable Digest archiveFiles,
         @Nullable Long dataFiles,
+        @Nullable Digest leftFiles,
         @Nullable Decision decision,
         @Nullable String raisedBecause,
         // Ledger formats 1 and 2 hold only the last release.
@@ -58,7 +60,7 @@ public record ShardState(
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean sinceRetired) {}
 
     public static ShardState initial(long generation) {
-        return new ShardState(generation, null, null, null, null, null, List.of(), null);
+        return new ShardState(generation, null, null, null, null, null, null, List.of(), null);
     }
 
     public Verdict verdict() {
@@ -102,16 +104,20 @@ public record ShardState(
             return false;
         }
         Release.Reading last = Objects.requireNonNull(release()).reading();
-        return last == null || last.reader() < Decision.READER || last.dataFiles() < listedDataFiles();
+        if (last == null || last.reader() < Decision.READER) {
+            return true;
+        }
+        // A digest cannot show that these files are among those that were read, unless all were.
+        Digest read = last.files();
+        boolean anyLeft = dataFiles != null && dataFiles > 0;
+        return anyLeft && (read == null || !(read.equals(sourceFiles) || read.equals(leftFiles)));
     }
 
-    /** What a reader has read, if it has passed the source as it was last listed. */
-    public Release.Reading readingBy(int reader) {
-        return new Release.Reading(reader, listedDataFiles());
-    }
-
-    private long listedDataFiles() {
-        return Objects.requireNonNullElse(dataFiles, 0L);
+    /** The reading of a release of the VERIFIED that stands. To repeat a release reads no more of it. */
+    public Release.@Nullable Reading readingToRelease() {
+        return sourceIsReleased()
+                ? Objects.requireNonNull(release()).reading()
+                : new Release.Reading(Objects.requireNonNull(decision).reader(), sourceFiles);
     }
 
     /** Whether each run judges the verdict again: one that needs a review, or a VERIFIED whose objection may have come or gone. */
@@ -178,26 +184,41 @@ public record ShardState(
     public ShardState raise(String cause) {
         String because = standing() != null ? cause : raisedBecause;
         return new ShardState(
-                generation + 1, sourceFiles, archiveFiles, dataFiles, decision, because, releases, verified);
+                generation + 1, sourceFiles, archiveFiles, dataFiles, leftFiles, decision, because, releases, verified);
     }
 
     public ShardState withListing(@Nullable Digest source, @Nullable Digest archive, @Nullable Long files) {
-        return new ShardState(generation, source, archive, files, decision, raisedBecause, releases, verified);
+        return new ShardState(generation, source, archive, files, null, decision, raisedBecause, releases, verified);
+    }
+
+    public ShardState withLeftFiles(@Nullable Digest left) {
+        return new ShardState(
+                generation, sourceFiles, archiveFiles, dataFiles, left, decision, raisedBecause, releases, verified);
     }
 
     public ShardState withDecision(Decision next) {
-        return new ShardState(generation, sourceFiles, archiveFiles, dataFiles, next, null, releases, verified);
+        return new ShardState(
+                generation, sourceFiles, archiveFiles, dataFiles, leftFiles, next, null, releases, verified);
     }
 
     /** After a reader has borne out the last verdict. */
     public ShardState confirmedBy(int reader) {
         Decision confirmed = Objects.requireNonNull(decision).confirmedBy(reader);
         return new ShardState(
-                generation, sourceFiles, archiveFiles, dataFiles, confirmed, raisedBecause, releases, verified);
+                generation,
+                sourceFiles,
+                archiveFiles,
+                dataFiles,
+                leftFiles,
+                confirmed,
+                raisedBecause,
+                releases,
+                verified);
     }
 
     public ShardState withReleases(List<Release> all) {
-        return new ShardState(generation, sourceFiles, archiveFiles, dataFiles, decision, raisedBecause, all, verified);
+        return new ShardState(
+                generation, sourceFiles, archiveFiles, dataFiles, leftFiles, decision, raisedBecause, all, verified);
     }
 
     /** Remembers a VERIFIED on these rows, which are null if they are not known. */
@@ -212,7 +233,7 @@ public record ShardState(
                 earlierEndings,
                 sinceRetired);
         return new ShardState(
-                generation, sourceFiles, archiveFiles, dataFiles, decision, raisedBecause, releases, last);
+                generation, sourceFiles, archiveFiles, dataFiles, leftFiles, decision, raisedBecause, releases, last);
     }
 
     /** The basis of the last decision, void or not, if that was VERIFIED. */

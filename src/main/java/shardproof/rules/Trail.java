@@ -1,6 +1,10 @@
 package shardproof.rules;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Sets;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
 import shardproof.reconcile.Digest;
@@ -11,6 +15,7 @@ import shardproof.reconcile.Verdict;
  *
  * @param sourcePath the source's path at its last listing, empty if the job gave none; null before the first
  * @param mostFiles the most data files that a listing has shown under that path since the last VERIFIED
+ * @param outgrown the manifests of other jobs' releases of the source that lack a file of such a listing
  * @param mismatched whether the shard has been MISMATCH since a release, and not VERIFIED since
  * @param verifiedAt the last listing at which the shard stood VERIFIED and in no doubt. It is kept once the job has had an audit.
  * @param differingTable set from a gate that found the export's table to differ until a later one finds it equal, or releases the shard
@@ -18,11 +23,16 @@ import shardproof.reconcile.Verdict;
 public record Trail(
         @Nullable String sourcePath,
         long mostFiles,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> outgrown,
         boolean mismatched,
         @Nullable Deletable deletable,
         @Nullable String verifiedAt,
         @Nullable DifferingTable differingTable) {
-    public static final Trail NONE = new Trail(null, 0, false, null, null, null);
+    public static final Trail NONE = new Trail(null, 0, Set.of(), false, null, null, null);
+
+    public Trail {
+        outgrown = ImmutableSortedSet.copyOf(Objects.requireNonNullElse(outgrown, Set.<String>of()));
+    }
 
     /**
      * How many files a release of one source would print, at a listing of {@code dataFiles} files.
@@ -44,35 +54,56 @@ public record Trail(
      */
     public record DifferingTable(String at, Refusal finding, String table) {}
 
-    /** After a listing that showed {@code dataFiles}, of a shard that was as {@code before}. */
-    public Trail listed(@Nullable String path, ShardState before, long dataFiles) {
+    /** After a listing that showed {@code dataFiles}, and had outgrown those releases, of a shard that was as {@code before}. */
+    public Trail listed(@Nullable String path, ShardState before, long dataFiles, Set<String> releases) {
         String listedPath = Objects.requireNonNullElse(path, "");
-        long earlier = sourcePath == null || sourcePath.equals(listedPath) ? mostFiles(before) : 0;
-        return new Trail(listedPath, Math.max(earlier, dataFiles), mismatched, deletable, verifiedAt, differingTable);
+        boolean samePath = sourcePath == null || sourcePath.equals(listedPath);
+        return new Trail(
+                listedPath,
+                Math.max(samePath ? mostFiles(before) : 0, dataFiles),
+                samePath ? Sets.union(outgrown, releases) : releases,
+                mismatched,
+                deletable,
+                verifiedAt,
+                differingTable);
     }
 
     /** After a verdict on a shard that was as {@code before}. */
     public Trail decided(Verdict verdict, ShardState before) {
         return switch (verdict) {
-            case VERIFIED -> new Trail(sourcePath, lastCount(before), false, deletable, verifiedAt, differingTable);
+            case VERIFIED ->
+                new Trail(sourcePath, lastCount(before), Set.of(), false, deletable, verifiedAt, differingTable);
             case MISMATCH ->
-                new Trail(sourcePath, mostFiles, before.release() != null, deletable, verifiedAt, differingTable);
+                new Trail(
+                        sourcePath,
+                        mostFiles,
+                        outgrown,
+                        before.release() != null,
+                        deletable,
+                        verifiedAt,
+                        differingTable);
             default ->
                 new Trail(
-                        sourcePath, mostFiles, isMismatchedSinceRelease(before), deletable, verifiedAt, differingTable);
+                        sourcePath,
+                        mostFiles,
+                        outgrown,
+                        isMismatchedSinceRelease(before),
+                        deletable,
+                        verifiedAt,
+                        differingTable);
         };
     }
 
     public Trail counted(Deletable count) {
-        return new Trail(sourcePath, mostFiles, mismatched, count, verifiedAt, differingTable);
+        return new Trail(sourcePath, mostFiles, outgrown, mismatched, count, verifiedAt, differingTable);
     }
 
     public Trail verified(String listedAt) {
-        return new Trail(sourcePath, mostFiles, mismatched, deletable, listedAt, differingTable);
+        return new Trail(sourcePath, mostFiles, outgrown, mismatched, deletable, listedAt, differingTable);
     }
 
     public Trail tableCompared(@Nullable DifferingTable found) {
-        return new Trail(sourcePath, mostFiles, mismatched, deletable, verifiedAt, found);
+        return new Trail(sourcePath, mostFiles, outgrown, mismatched, deletable, verifiedAt, found);
     }
 
     /** Like {@link #mostFiles()}, also for a state of an earlier format, which has only its last listing. */

@@ -35,6 +35,10 @@ public sealed interface CustodyTask<R extends Result> extends Task<R> {
     @JsonTypeName("count-deletable")
     record CountDeletable(List<Page> pages, List<Files> now) implements CustodyTask<CustodyResult.FileCount> {}
 
+    /** Counts the files of these pages that were read, which leaves out markers such as {@code _SUCCESS}. */
+    @JsonTypeName("count-data-files")
+    record CountDataFiles(List<Page> pages) implements CustodyTask<CustodyResult.FileCount> {}
+
     /**
      * Looks in {@code now}, under any path, for the files with rows that {@code pages} and {@code nodes} list.
      *

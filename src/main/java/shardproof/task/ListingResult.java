@@ -27,6 +27,7 @@ public sealed interface ListingResult extends Result {
      * @param strays the first few files that belong to no shard
      * @param rest ranges that tile what is left
      * @param dataFiles by shard, how many of the source's files should hold rows
+     * @param markers by shard, the part of its digest that is for files which are passed over, such as {@code _SUCCESS}
      * @param shared all of the files, if they were written down for other jobs
      */
     @JsonTypeName("listed")
@@ -37,6 +38,7 @@ public sealed interface ListingResult extends Result {
             long strayCount,
             List<PathRange> rest,
             Map<Integer, Integer> dataFiles,
+            Map<Integer, Digest> markers,
             ListingFindings findings,
             List<SortedRun> shared)
             implements ListingResult {
@@ -44,7 +46,7 @@ public sealed interface ListingResult extends Result {
         /** The same as the start of a longer range, which goes on with {@code later}. */
         public Listed followedBy(List<PathRange> later) {
             List<PathRange> left = Stream.concat(rest.stream(), later.stream()).toList();
-            return new Listed(chunks, digests, strays, strayCount, left, dataFiles, findings, shared);
+            return new Listed(chunks, digests, strays, strayCount, left, dataFiles, markers, findings, shared);
         }
     }
 

@@ -239,7 +239,7 @@ class AcceptedLossTest extends OnErasures {
                 stamp));
         assertThat(site.check(0, null).refusal()).isNull();
         site.append(new VerdictCommand.ReadReleases(
-                job, List.of(new VerdictCommand.ReadRelease(0, generation, new Release.Reading(0, 0)))));
+                job, List.of(new VerdictCommand.ReadRelease(0, generation, new Release.Reading(0, null)))));
 
         assertThat(site.check(0, null).code()).isEqualTo(Code.VERIFY_AGAIN);
         site.verify();

@@ -245,8 +245,6 @@ class FormerStoriesTest {
     }
 
     @Test
-    @KnownBug(
-            "a release of 0.7.0 is not held against a staging folder if one part of its source takes the place of another")
     void norOneWhosePartsWereThereInTurn() throws IOException {
         open("source-kept");
         var away = Map.copyOf(Maps.filterKeys(site.store.objects, path -> path.startsWith("s3://example/source/1-")));

@@ -123,6 +123,7 @@ class ManyScansTest extends OnSite {
                 listed.strayCount(),
                 listed.rest(),
                 listed.dataFiles(),
+                listed.markers(),
                 listed.findings(),
                 List.of());
         return new Report(given.id(), given.job(), given.revision(), overstated, 0, 0, 0);

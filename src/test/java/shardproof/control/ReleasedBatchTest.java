@@ -47,7 +47,8 @@ class ReleasedBatchTest extends OnRestores {
         site.append(new Command.AdmitWorker("worker"));
         site.append(new Command.Revoke("worker", new Command.Stamp("operator", "2027-01-07T00:00:00Z")));
         if (!passed) {
-            var earlier = new Release.Reading(Decision.READER - 1, 2);
+            var earlier =
+                    new Release.Reading(Decision.READER - 1, site.shardState(1).sourceFiles());
             site.append(new VerdictCommand.ReadReleases(
                     site.job().name(),
                     List.of(new VerdictCommand.ReadRelease(1, site.shardState(1).generation(), earlier))));

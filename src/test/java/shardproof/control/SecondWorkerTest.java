@@ -10,7 +10,9 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -282,6 +284,46 @@ class SecondWorkerTest extends OnNodes {
         for (int turn = 0; turn < 20; turn++) {
             assertThat(site.check(0, null).refusal()).contains("replicates deletions");
         }
+    }
+
+    /** This job's own folders need no second look, and the other job's are on a store that does. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void alsoWhereOnlyAnotherJobsFolderIsInDoubt(boolean itsSource) throws IOException {
+        MemoryStore objects = new MemoryStore();
+        Place balancer = new Place("https://store.example");
+        moveToBucket(objects, balancer);
+        String source = itsSource ? "s3://rows/next/" : "s3://rows/archive/";
+        String archive = itsSource ? "s3://mirror/source/" : "s3://mirror/cold/";
+        WatchedStore real = through(objects, balancer);
+        WatchedStore copy = through(objects, balancer);
+        for (WatchedStore store : List.of(real, copy)) {
+            store.places.putAll(Map.of(source, Place.AMAZON, archive, Place.AMAZON));
+        }
+        join("odd", copy);
+        join("sound", real);
+        site.verifyAndRelease();
+        objects.objects.put(source + "all", Row.file(Row.all(9)).bytes());
+        objects.objects.put(archive + "all", Row.file(Row.all(9).reversed()).bytes());
+        String first = Files.readString(site.path("job.yaml"));
+        String second = """
+                name: mirrored
+                columns: {workspace: int, id: int, title: string, body: string}
+                key: [workspace, id]
+                shards: {count: 1, column: workspace, rule: modulo}
+                source: {path: '%s', at: [amazon]}
+                archive: {path: '%s', at: [amazon]}
+                """.formatted(source, archive);
+        site.verifyAs(second);
+        assertThat(site.check(0, null).refusal()).isNull();
+        dismissWorkers();
+        join("odd", copy);
+
+        assertRestsOnOne(() -> site.check(0, null));
+
+        site.verifyAs(first.replace("assume: [", "assume: [one-store, "));
+        site.verifyAs(second);
+        assertThat(site.check(0, null).refusal()).isNull();
     }
 
     @Test

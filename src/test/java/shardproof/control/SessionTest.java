@@ -323,7 +323,7 @@ class SessionTest extends OnSite {
         List<Task.Files> chunks =
                 Collections.nCopies((int) (heapBytes / WorkingSets.bytes(List.of(chunk.chunk()))), chunk);
         var listed = new ListingResult.Listed(
-                chunks, Map.of(), List.of(), 0, List.of(), Map.of(), ListingFindings.NONE, List.of());
+                chunks, Map.of(), List.of(), 0, List.of(), Map.of(), Map.of(), ListingFindings.NONE, List.of());
         CompletableFuture<Void> listing = new ListingPass(
                         session,
                         _ -> CompletableFuture.completedFuture(listed),

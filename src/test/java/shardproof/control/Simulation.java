@@ -101,7 +101,9 @@ final class Simulation {
                             observe.live(),
                             observe.strays(),
                             observe.stamp(),
-                            observe.shards()));
+                            observe.shards(),
+                            observe.left(),
+                            observe.outgrown()));
                 default -> entry;
             };
         }

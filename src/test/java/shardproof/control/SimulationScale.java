@@ -36,6 +36,7 @@ record SimulationScale(long factor) {
                         listed.strayCount(),
                         listed.rest(),
                         listed.dataFiles(),
+                        listed.markers(),
                         listed.findings(),
                         List.of());
             case ListingResult.Parts parts -> new ListingResult.Parts(magnify(parts.chunks()));

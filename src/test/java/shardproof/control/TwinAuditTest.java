@@ -10,6 +10,7 @@ import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.JobStatus;
 import shardproof.api.Reply;
@@ -64,6 +65,48 @@ class TwinAuditTest extends OnSite {
         site.delete("source/shard=1");
 
         assertThat(audit(job).shards()).extracting(ShardStatus::code).containsExactly(null, Code.UNACCOUNTED);
+    }
+
+    /** Neither a marker nor a file that has been deleted makes up for it. */
+    @ParameterizedTest
+    @CsvSource({"twin, false", "twin, true", "newcomer, false", "newcomer, true"})
+    void norIfTheReleaseHadAsManyOtherFiles(String name, boolean deleted) throws IOException {
+        String job = Site.JOB.replace("name: notes", "name: " + name);
+        site.write("source/shard=1/_SUCCESS", "");
+        releaseAs(Site.JOB);
+        if (deleted) {
+            site.delete(Site.source(1));
+        }
+        site.write(Site.source(7), Row.all(7));
+        site.verifyAs(job);
+        site.certificate(0);
+        site.delete("source/shard=1");
+
+        assertThat(audit(job).shards()).extracting(ShardStatus::code).containsExactly(null, Code.UNACCOUNTED);
+    }
+
+    @Test
+    void norDoesAMarkerMakeUpForAFileThatWasListedBeforeIt() throws IOException {
+        site.write("source/shard=1/_SUCCESS", "");
+        site.write(Site.source(7), Row.all(7));
+        site.verifyAs(TWIN);
+        site.delete(Site.source(7));
+        releaseAs(Site.JOB);
+        site.delete("source/shard=1");
+
+        assertUnaccounted();
+    }
+
+    @Test
+    void aLaterReleaseAccountsForTheLateFile() throws IOException {
+        releaseAs(Site.JOB);
+        site.delete("source/shard=1");
+        site.writeBoth(7, Row.all(7));
+        site.verifyAs(TWIN);
+        releaseAs(Site.JOB);
+        site.delete("source/shard=1");
+
+        assertThat(verdicts(audit(TWIN))).containsExactly(VERIFIED);
     }
 
     @Test

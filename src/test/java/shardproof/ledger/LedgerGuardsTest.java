@@ -99,7 +99,7 @@ class LedgerGuardsTest {
                         "Plan[job, removedChunks, addedChunks]",
                         "Keep[job, results, counts]",
                         "Forget[job, tasks, objects]",
-                        "Observe[job, revision, archive, sources, dataFiles, causes, emptied, live, strays, stamp, shards]",
+                        "Observe[job, revision, archive, sources, dataFiles, causes, emptied, live, strays, stamp, shards, left, outgrown]",
                         "Raise[job, shards, cause, stamp]",
                         "Decide[job, decisions, stamp, earlierRows, obligations, proofs]",
                         "CountDeletable[job, counts]",

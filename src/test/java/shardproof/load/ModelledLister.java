@@ -88,6 +88,7 @@ final class ModelledLister {
                 0,
                 room == 0 ? rest(start, stop) : List.of(),
                 dataFiles,
+                Map.of(),
                 ListingFindings.NONE,
                 List.of());
     }

@@ -15,6 +15,7 @@ import shardproof.reconcile.Digest;
 
 class RereadingTest {
     private static final Decision.Source RELEASED = Samples.source(EXPORT, ROWS);
+    private static final Digest LEFT = new Digest(2, 7, 7);
     private static final Job.Source EDITED = new Job.Source(
             EXPORT.path(), null, null, new SideSettings(null, Map.of("id", "key"), List.of(), List.of()));
 
@@ -79,13 +80,17 @@ class RereadingTest {
     void aListingCountsUntilTodaysReaderHasPassedTheFiles() {
         Release release = Samples.release(Samples.JOB);
 
-        assertThat(heeds(release.withReading(new Release.Reading(Decision.READER, 2))))
+        Digest all = release.source().files();
+
+        assertThat(heeds(release.withReading(new Release.Reading(Decision.READER, all))))
                 .isFalse();
-        assertThat(heeds(release.withReading(new Release.Reading(Decision.READER, 3))))
+        assertThat(heeds(release.withReading(new Release.Reading(Decision.READER, LEFT))))
                 .isFalse();
-        assertThat(heeds(release.withReading(new Release.Reading(Decision.READER, 1))))
+        assertThat(heeds(release.withReading(new Release.Reading(Decision.READER, new Digest(2, 8, 8)))))
                 .isTrue();
-        assertThat(heeds(release.withReading(new Release.Reading(Decision.READER - 1, 2))))
+        assertThat(heeds(release.withReading(new Release.Reading(Decision.READER, null))))
+                .isTrue();
+        assertThat(heeds(release.withReading(new Release.Reading(Decision.READER - 1, all))))
                 .isTrue();
         assertThat(heeds(release)).isTrue();
     }
@@ -129,6 +134,7 @@ class RereadingTest {
         return Samples.pending()
                 .withReleases(List.of(release))
                 .withListing(release.source().files(), null, 2L)
+                .withLeftFiles(LEFT)
                 .hasUnreadRelease();
     }
 }

@@ -15,6 +15,7 @@ import static shardproof.rules.Samples.release;
 import static shardproof.rules.Samples.released;
 
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class TrailTest {
@@ -22,11 +23,11 @@ class TrailTest {
 
     @Test
     void theMostFilesAreKeptUntilAVerifiedOrAnotherPath() {
-        assertThat(Trail.NONE.listed("/a/", pending(), 0).mostFiles()).isEqualTo(2);
-        Trail five = Trail.NONE.listed("/a/", pending(), 5);
-        assertThat(five.listed("/a/", pending(), 1).mostFiles()).isEqualTo(5);
-        assertThat(five.listed("/b/", pending(), 1).mostFiles()).isOne();
-        assertThat(five.listed(null, pending(), 0).mostFiles()).isZero();
+        assertThat(Trail.NONE.listed("/a/", pending(), 0, Set.of()).mostFiles()).isEqualTo(2);
+        Trail five = Trail.NONE.listed("/a/", pending(), 5, Set.of());
+        assertThat(five.listed("/a/", pending(), 1, Set.of()).mostFiles()).isEqualTo(5);
+        assertThat(five.listed("/b/", pending(), 1, Set.of()).mostFiles()).isOne();
+        assertThat(five.listed(null, pending(), 0, Set.of()).mostFiles()).isZero();
         assertThat(five.decided(MISMATCH, pending()).mostFiles()).isEqualTo(5);
         assertThat(five.decided(VERIFIED, pending()).mostFiles()).isEqualTo(2);
     }

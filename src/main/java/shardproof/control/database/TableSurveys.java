@@ -336,6 +336,7 @@ public final class TableSurveys {
                 0,
                 List.of(),
                 Map.of(),
+                Map.of(),
                 new ListingFindings(objections, Map.of()),
                 List.of());
     }

@@ -3,6 +3,7 @@ package shardproof.control.listing;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Sets;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -234,9 +235,12 @@ public final class ChangeDetector {
 
     private void start(@Nullable SharedListing shared) {
         JobState state = session.state();
+        TwinReleases twins = TwinReleases.of(session, state);
         for (int shard = 0; shard < session.job.shardCount(); shard++) {
             if (state.shard(shard).standing() != null || state.shard(shard).release() != null) {
                 keep.addAll(List.of(shard, FileRole.ARCHIVE));
+            } else if (!twins.byJob(shard).isEmpty()) {
+                keep.add(shard);
             }
         }
         if (session.job.live()) {
@@ -357,8 +361,25 @@ public final class ChangeDetector {
                 : counts.thenCompose(files -> explainArchive(listing, files, causes))
                         .thenApply(explained -> Optional.empty());
         Command.Stamp stamp = session.environment.stamp(by);
+        Map<Integer, Digest> left = new TreeMap<>();
+        List<Integer> changed = new ArrayList<>();
+        Map<Integer, Set<String>> outgrown = new TreeMap<>();
         CompletableFuture<ListingCommand.Observe> observed = Futures.each(
-                        shards, shard -> sourceFiles(listing, shard, causes))
+                        shards,
+                        shard -> sourceFiles(listing, shard, causes).thenApply(counted -> {
+                            if (listed.dataFiles(shard) > 0 && !counted.equals(listing.digest(shard))) {
+                                left.put(shard, listed.withoutMarkers(shard));
+                            } else if (listed.dataFiles(shard) > 0
+                                    && !counted.equals(
+                                            listing.state().shard(shard).sourceFiles())) {
+                                changed.add(shard);
+                            }
+                            return counted;
+                        }))
+                .thenCompose(sources -> TwinReleases.of(session, listing.state())
+                        .outgrownBy(session, listing, changed)
+                        .thenAccept(outgrown::putAll)
+                        .thenApply(done -> sources))
                 .thenCombine(
                         archive,
                         (sources, live) -> new ListingCommand.Observe(
@@ -380,7 +401,9 @@ public final class ChangeDetector {
                                 live.orElse(null),
                                 listed.strays(),
                                 stamp,
-                                scope.sources() && shards.size() < session.job.shardCount() ? shards : null));
+                                scope.sources() && shards.size() < session.job.shardCount() ? shards : null,
+                                left,
+                                outgrown));
         return observed.thenCompose(session::commit)
                 .thenCompose(recorded -> voidRefused(listing, stamp))
                 .thenCompose(voided -> DeletableCounts.record(session, listing, shards))

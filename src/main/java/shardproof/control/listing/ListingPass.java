@@ -60,6 +60,7 @@ public final class ListingPass implements Meter.Listing {
     private final WorkingSets.WorkingSet room;
     private final ListingMemory memory;
     private final Map<Integer, Integer> dataFiles = new TreeMap<>();
+    private final Map<Integer, Digest> markers = new TreeMap<>();
     private final ListingRefusals refusals = new ListingRefusals();
     private final List<String> strays = new ArrayList<>();
 
@@ -202,6 +203,10 @@ public final class ListingPass implements Meter.Listing {
         return dataFiles.getOrDefault(shard, 0);
     }
 
+    Digest withoutMarkers(int shard) {
+        return digests.getOrDefault(shard, Digest.EMPTY).minus(markers.getOrDefault(shard, Digest.EMPTY));
+    }
+
     /** What the listing alone refuses, by shard, or under {@code FileRole.ARCHIVE} for every shard. */
     Map<Integer, Refusal> refusals() {
         return new TreeMap<>(Maps.filterKeys(refusals.byOwner(), this::isWhole));
@@ -308,6 +313,7 @@ public final class ListingPass implements Meter.Listing {
         listed.strays().stream().limit(MAX_STRAYS - strays.size()).forEach(strays::add);
         strayCount += listed.strayCount();
         listed.dataFiles().forEach((shard, count) -> dataFiles.merge(shard, count, Integer::sum));
+        listed.markers().forEach((shard, digest) -> markers.merge(shard, digest, Digest::plus));
         refusals.add(listed.findings());
 
         long fineBytes = FinerChunks.bytes(Math.max(bytes, knownBytes), session.scheduler.slots());

@@ -136,7 +136,8 @@ record KeptListing(Session session, long run) {
     /** It covers all that a later listing, finding or edit would change. */
     private String nameOf(JobState state) {
         List<?> shards = state.shards().stream()
-                .map(shard -> Arrays.asList(shard.generation(), shard.sourceFiles(), shard.dataFiles()))
+                .map(shard ->
+                        Arrays.asList(shard.generation(), shard.sourceFiles(), shard.dataFiles(), shard.leftFiles()))
                 .toList();
         return Json.sha256(
                 JobContext.SOFTWARE,

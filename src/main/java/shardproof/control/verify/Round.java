@@ -33,6 +33,7 @@ import shardproof.reconcile.Digest;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
 import shardproof.rules.Judge;
+import shardproof.rules.Release;
 import shardproof.rules.ShardState;
 import shardproof.task.Result;
 
@@ -123,7 +124,9 @@ final class Round {
             if (then.hasUnreadRelease()
                     && now.verdict() == Verdict.VERIFIED
                     && Objects.requireNonNull(now.decision()).code() == null) {
-                passed.add(new VerdictCommand.ReadRelease(shard, then.generation(), then.readingBy(Decision.READER)));
+                var reading = new Release.Reading(
+                        Decision.READER, Objects.requireNonNullElse(then.leftFiles(), listing.digest(shard)));
+                passed.add(new VerdictCommand.ReadRelease(shard, then.generation(), reading));
             }
         }
         return session.commit(passed, part -> new VerdictCommand.ReadReleases(session.job.name(), part));

@@ -10,6 +10,7 @@ import shardproof.reconcile.Digest;
 import shardproof.rules.Bindings;
 import shardproof.rules.Release;
 import shardproof.rules.ShardState;
+import shardproof.rules.Trail;
 
 /**
  * Finds a source that has gone without an obligation. The ledger may have been rolled back to before its release, and
@@ -71,7 +72,8 @@ public final class VanishedSourceRule {
 
     /**
      * Whether another job's release of the same shard is of this job's source, and holds the same archive to the same rows.
-     * It accounts for the source if it also has every file that was VERIFIED here, and {@link #hasAsManyFiles}.
+     * It accounts for the source if it also has every file that was VERIFIED here, is {@link #notOutgrown}, and has as many data
+     * files as any listing has shown here.
      */
     public static boolean isOfSameSource(Job own, int shard, Job other, Release release) {
         String path = own.sources().get(shard).path();
@@ -83,15 +85,17 @@ public final class VanishedSourceRule {
     }
 
     /**
-     * Whether one of these releases has as many files as any listing has shown here. A further file came after them, and
-     * may have gone under a release that the ledger has lost.
+     * The releases of those jobs whose last one had every file that was listed here afterwards. A further file may have gone
+     * under a release that the ledger has lost.
+     *
+     * @param byJob oldest first
      */
-    public static boolean hasAsManyFiles(List<Release> releases, long mostFiles) {
-        return releases.stream()
-                .anyMatch(release -> mostFiles
-                        <= release.source().pages().stream()
-                                .mapToLong(page -> page.span().files())
-                                .sum());
+    public static List<Release> notOutgrown(List<List<Release>> byJob, Trail trail) {
+        return byJob.stream()
+                .filter(releases ->
+                        !trail.outgrown().contains(releases.getLast().basis().manifest()))
+                .flatMap(List::stream)
+                .toList();
     }
 
     /** For a source that {@link #mustBeSeen}; null if it is in place. */

@@ -17,6 +17,7 @@ public final class CustodyRunner {
             case CustodyTask.FingerprintFiles task -> manifests.fingerprintFiles(task);
             case CustodyTask.Match task -> manifests.match(task);
             case CustodyTask.CountDeletable task -> manifests.countDeletable(task);
+            case CustodyTask.CountDataFiles task -> manifests.countDataFiles(task);
             case CustodyTask.Covered task -> manifests.covered(task);
             case CustodyTask.Recognize task -> new SameFiles(context, manifests).recognize(task);
             case CustodyTask.FindTraits task -> new SourceInspection(context, manifests).traits(task);

@@ -83,6 +83,7 @@ public final class DatabaseRunner {
                 0,
                 List.of(),
                 Map.of(shard, splits.size()),
+                Map.of(),
                 ListingFindings.NONE,
                 List.of());
     }

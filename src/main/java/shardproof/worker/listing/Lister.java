@@ -78,6 +78,7 @@ public final class Lister {
     private final List<String> strays = new ArrayList<>();
     private final List<StoredFile> skipped = new ArrayList<>();
     private final Map<Integer, Integer> dataFiles = new TreeMap<>();
+    private final Map<Integer, Digest> markers = new TreeMap<>();
     private int newFiles;
     private long newPathChars;
     private int knownUntil;
@@ -126,6 +127,7 @@ public final class Lister {
                 strays.size(),
                 stopped ? rest() : List.of(),
                 dataFiles,
+                markers,
                 findings,
                 writeShared());
     }
@@ -194,6 +196,8 @@ public final class Lister {
         check.visit(file);
         if (role instanceof FileRole.Data) {
             dataFiles.merge(owner, 1, Integer::sum);
+        } else if (role instanceof FileRole.PassedOver && owner >= 0) {
+            markers.merge(owner, context.listingDigest.of(List.of(file)), Digest::plus);
         }
         seen.add(file.path());
         if (sharedScratch != null) {

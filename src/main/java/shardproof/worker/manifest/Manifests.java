@@ -144,19 +144,25 @@ public record Manifests(TaskContext context, Scratch scratch) {
     }
 
     public CustodyResult.FileCount countDeletable(CustodyTask.CountDeletable task) throws IOException {
+        return countRead(task.pages(), page -> {
+            Set<StoredFile> listed = listed(page, task.now());
+            return listed.isEmpty() ? List.of() : deletable(page(page.sha256()), listed);
+        });
+    }
+
+    public CustodyResult.FileCount countDataFiles(CustodyTask.CountDataFiles task) throws IOException {
+        return countRead(task.pages(), page -> page(page.sha256()));
+    }
+
+    private CustodyResult.FileCount countRead(List<Page> pages, ReadAhead.Fetch<Page, List<FileEntry>> entries)
+            throws IOException {
         LongAdder files = new LongAdder();
         readAhead(
-                task.pages(),
+                pages,
                 Page::span,
-                page -> {
-                    Set<StoredFile> listed = listed(page, task.now());
-                    return listed.isEmpty()
-                            ? 0
-                            : deletable(page(page.sha256()), listed).stream()
-                                    .filter(entry -> entry.sha256() != null)
-                                    .count();
-                },
-                (_, count) -> files.add(count));
+                entries,
+                (_, found) -> files.add(
+                        found.stream().filter(entry -> entry.sha256() != null).count()));
         return new CustodyResult.FileCount(files.sum());
     }
 

@@ -9,27 +9,28 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.control.listing.TwinReleases;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.ListingSnapshot;
 import shardproof.control.tasks.Session;
-import shardproof.job.FileRole;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
-import shardproof.rules.PlaceRule;
 import shardproof.rules.Release;
 import shardproof.rules.ShardState;
+import shardproof.rules.Trail;
 import shardproof.rules.custody.AuditReport;
 import shardproof.rules.custody.AuditRule;
 import shardproof.rules.custody.VanishedSourceRule;
 import shardproof.rules.custody.VanishedSourceRule.Listed;
 import shardproof.rules.custody.VanishedSourceRule.Watched;
-import shardproof.store.Place;
+import shardproof.task.CustodyTask;
 import shardproof.task.ManifestTask;
 
 /**
@@ -86,15 +87,14 @@ public record VanishedSources(JobState kept) {
 
     CompletableFuture<SortedMap<Integer, Refusal>> find(Session session, ListingSnapshot listing) {
         SortedMap<Integer, Refusal> found = new TreeMap<>();
-        List<JobState> others =
-                kept.temporary() ? List.of() : session.ledger.others(kept.job().name());
+        TwinReleases twins = TwinReleases.of(session, kept);
         return Futures.each(
                         sources().values(),
                         source -> listed(session, listing, source).thenCompose(listed -> {
                             Refusal refusal = VanishedSourceRule.refusal(listed);
                             return refusal == null
                                     ? Futures.done()
-                                    : isReleasedBy(others, session, source).thenAccept(released -> {
+                                    : isReleasedBy(twins, session, source).thenAccept(released -> {
                                         if (!released) {
                                             found.put(source.shard(), refusal);
                                         }
@@ -104,32 +104,31 @@ public record VanishedSources(JobState kept) {
     }
 
     /** Then the ledger has forgotten nothing, and the other job's audit tests the rows. A lost manifest shows nothing. */
-    private CompletableFuture<Boolean> isReleasedBy(List<JobState> others, Session session, Watched source) {
+    private CompletableFuture<Boolean> isReleasedBy(TwinReleases twins, Session session, Watched source) {
         int shard = source.shard();
-        List<Release> releases = others.stream()
-                .filter(other ->
-                        shard < Math.min(kept.job().shardCount(), other.job().shardCount()))
-                .filter(other -> placesOf(other, shard).equals(placesOf(kept, shard)))
-                .flatMap(other -> other.shard(shard).releases().stream()
-                        .filter(release -> VanishedSourceRule.isOfSameSource(kept.job(), shard, other.job(), release)))
-                .toList();
+        Trail trail = kept.trails().of(shard);
+        List<Release> releases = VanishedSourceRule.notOutgrown(twins.byJob(shard), trail);
+        long mostFiles = trail.mostFiles(kept.shard(shard));
+        // A listing from before a release was in the ledger has left only its count.
+        CompletableFuture<Boolean> enough = anyOf(
+                releases,
+                release -> session.run(
+                                new CustodyTask.CountDataFiles(release.source().pages()))
+                        .thenApply(counted -> counted.files() >= mostFiles));
         String verified = source.manifest();
-        boolean enough = VanishedSourceRule.hasAsManyFiles(
-                releases, kept.trails().of(shard).mostFiles(kept.shard(shard)));
-        if (verified == null || !enough) {
-            return completedFuture(enough);
-        }
-        return Futures.each(releases, release -> {
-                    var diff = ManifestTask.Diff.ofNodes(
-                            verified, release.basis().manifest(), null, ManifestTask.Diff.Scope.FIRST_LOSS);
-                    return TaskFailures.ignore(session.run(diff).thenApply(found -> !found.anyLoss()), false);
-                })
-                .thenApply(covering -> covering.contains(true));
+        return enough.thenCompose(hasEnough -> verified == null || !hasEnough
+                ? completedFuture(hasEnough)
+                : anyOf(
+                        releases,
+                        release -> session.run(ManifestTask.Diff.ofNodes(
+                                        verified, release.basis().manifest(), null, ManifestTask.Diff.Scope.FIRST_LOSS))
+                                .thenApply(found -> !found.anyLoss())));
     }
 
-    private static List<List<Place>> placesOf(JobState job, int shard) {
-        var places = new PlaceRule(job.job(), job.pins());
-        return List.of(places.of(shard), places.of(FileRole.ARCHIVE));
+    private static CompletableFuture<Boolean> anyOf(
+            List<Release> releases, Function<Release, CompletableFuture<Boolean>> test) {
+        return Futures.each(releases, release -> TaskFailures.ignore(test.apply(release), false))
+                .thenApply(passed -> passed.contains(true));
     }
 
     private CompletableFuture<Listed> listed(Session session, ListingSnapshot listing, Watched source) {

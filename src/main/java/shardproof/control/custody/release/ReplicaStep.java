@@ -2,13 +2,16 @@ package shardproof.control.custody.release;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
@@ -17,6 +20,11 @@ import shardproof.control.tasks.SecondLook;
 import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
+import shardproof.job.Locations;
+import shardproof.job.SideSettings;
+import shardproof.ledger.JobState;
+import shardproof.rules.PlaceRule;
+import shardproof.rules.StoreRule;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
 import shardproof.task.MirroredFolders;
@@ -29,40 +37,44 @@ import shardproof.task.ProbeTask;
  */
 final class ReplicaStep {
     private final Candidates candidates;
+    private final Session session;
     private final Set<MirroredFolders> pairs = new LinkedHashSet<>();
     private final Map<String, String> profiles = new HashMap<>();
     private SecondLook look;
 
+    /** A path pattern of any job, with the second look that it needs. */
+    private record Folder(String path, SideSettings settings, Supplier<SecondLook> look) {}
+
     ReplicaStep(Candidates candidates) {
         this.candidates = candidates;
-        look = SecondLook.at(candidates.session, FileRole.ARCHIVE).waived();
+        session = candidates.session;
+        look = SecondLook.at(session, FileRole.ARCHIVE).waived();
     }
 
     CompletableFuture<?> inspect(Collection<Obligation> covering, Collection<List<Home>> homes) {
         if (candidates.request.certificateOnly()) {
             return Futures.done();
         }
-        Session session = candidates.session;
         Job job = session.job;
-        Home own = Home.of(job, null, null);
-        for (int shard : candidates.shards()) {
-            if (job.sources().get(shard).path() != null
-                    && SecondLook.at(session, shard).isNeeded()) {
-                add(job.sources().get(shard), own, shard);
-            }
-        }
-        for (Obligation owed : covering) {
-            if (owed.covers() && !CoveredTwins.isDeleted(session.ledger.find(owed.job()), owed)) {
-                add(requireNonNull(owed.cover()).export(), own, FileRole.ARCHIVE);
-            }
-        }
+        var own = new Folder(job.archivePath(), job.archiveSettings(), () -> SecondLook.at(session, FileRole.ARCHIVE));
+        List<Folder> sources = candidates.shards().stream()
+                .filter(shard -> job.sources().get(shard).path() != null)
+                .map(shard -> new Folder(
+                        requireNonNull(job.sources().get(shard).path()),
+                        job.sources().get(shard).settings(),
+                        () -> SecondLook.at(session, shard)))
+                .toList();
+        sources.stream().filter(source -> source.look().get().isNeeded()).forEach(source -> add(source, own));
+        covering.stream()
+                .filter(Obligation::covers)
+                .forEach(owed -> sourceOf(owed).ifPresent(source -> add(source, own)));
         homes.stream()
                 .flatMap(List::stream)
                 .map(home -> home.withNode(null))
                 .distinct()
                 .filter(home -> !home.path().equals(job.archivePath()))
-                .forEach(home ->
-                        candidates.shards().forEach(shard -> add(job.sources().get(shard), home, shard)));
+                .map(home -> recorded(home.path(), home.settings(), home.place()))
+                .forEach(home -> sources.forEach(source -> add(source, home)));
         if (pairs.isEmpty()) {
             return Futures.done();
         }
@@ -74,11 +86,40 @@ final class ReplicaStep {
                         .forEach(danger -> candidates.objectToAll(new Refusal(Code.ARCHIVE_EXPIRES, danger))));
     }
 
-    /** One of the two folders is this job's, and belongs to {@code owner}. */
-    private void add(Job.Source source, Home archive, int owner) {
+    /** Empty if the obligation has no source files left. */
+    private Optional<Folder> sourceOf(Obligation owed) {
+        Job.Source export = requireNonNull(owed.cover()).export();
+        String path = export.path();
+        JobState owner = session.ledger.find(owed.job());
+        if (path == null || CoveredTwins.isDeleted(owner, owed)) {
+            return Optional.empty();
+        }
+        String pin = owner == null ? null : owner.pins().get(Locations.topFolder(path));
+        return Optional.of(recorded(path, export.settings(), pin));
+    }
+
+    private Folder recorded(String path, SideSettings settings, @Nullable String pin) {
+        var side = StoreRule.Side.recorded(Locations.topFolder(path), settings.at(), pin);
+        return new Folder(path, settings, Suppliers.memoize(() -> lookAt(side, settings)));
+    }
+
+    /** A record's settings cannot be edited, so the word of any job on the same store counts. */
+    private SecondLook lookAt(StoreRule.Side side, SideSettings settings) {
+        SecondLook asked = SecondLook.at(session, side, settings);
+        boolean vouched = asked.isNeeded()
+                && session.ledger.others(session.job.name()).stream()
+                        .map(other -> new StoreRule(other.job(), new PlaceRule(other.job(), other.pins())::of))
+                        .anyMatch(rule -> !rule.needsTwoWorkers(side, settings));
+        return vouched ? asked.waived() : asked;
+    }
+
+    /** An older copy of either folder can hide the danger, since an empty one ends the search. */
+    private void add(Folder source, Folder archive) {
         MirroredFolders.of(source.path(), archive.path()).ifPresent(pair -> {
             pairs.add(pair);
-            look = look.isNeeded() ? look : SecondLook.at(candidates.session, owner);
+            for (Folder folder : List.of(source, archive)) {
+                look = look.isNeeded() ? look : folder.look().get();
+            }
             reach(pair.source(), source.settings().profile());
             reach(pair.archive(), archive.settings().profile());
         });

@@ -41,7 +41,7 @@ public final class Statements {
                     state.generation(),
                     receipt,
                     earlier != null && isOutdated(earlier, liveRows, table) ? earlier : null,
-                    state.readingBy(Objects.requireNonNull(state.decision()).reader()));
+                    state.readingToRelease());
         } catch (BadEvidenceException e) {
             throw new IllegalStateException("a certificate in the ledger cannot be read", e);
         }
