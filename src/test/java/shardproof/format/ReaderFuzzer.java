@@ -116,6 +116,15 @@ public final class ReaderFuzzer {
         }
     }
 
+    /** {@link Tables#read} compares a read in parts with a whole one. */
+    private static void checkParts(MemorySegment file, List<Column> columns) {
+        try {
+            var _ = Tables.read(file, columns, Tables.ARCHIVE, PathValues.NONE);
+        } catch (FileFault e) {
+            throw new AssertionError("a file that was read is refused", e);
+        }
+    }
+
     /** A file that was read whole must give the same rows again, whichever are chosen. */
     private static void checkSecondRead(MemorySegment file, List<Column> columns, List<List<String>> rows) {
         IntPredicate chosen = row -> row % 7 == 3 && row / 100 % 2 == 0;
@@ -180,6 +189,7 @@ public final class ReaderFuzzer {
             return Outcome.REFUSED;
         }
         checkSecondRead(file, columns, rows);
+        checkParts(file, columns);
         checkUncompared(file, columns);
         List<List<String>> expected;
         try {

@@ -1,5 +1,7 @@
 package shardproof.format;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
@@ -15,6 +17,7 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import shardproof.format.parquet.ParquetReader;
+import shardproof.format.parquet.SharedFile;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.row.Encoder;
@@ -46,6 +49,9 @@ public final class Tables {
                 throw new AssertionError(count + " rows were counted and " + rows.size() + " handed over");
             }
         }
+        assertThat(readInParts(file, columns, ReadOptions.PLAIN, PathValues.NONE).rows.equals(rows))
+                .as("the same rows in parts")
+                .isTrue();
         return rows;
     }
 
@@ -56,13 +62,52 @@ public final class Tables {
     /** A fault that lets the read go on, or null. */
     public record Read(List<List<String>> rows, FileFault deferred) {}
 
+    /** Also requires that threads which share the file's rows would get the same rows, and miss no fault and add none. */
     public static Read read(MemorySegment file, List<Column> columns, ReadOptions options, PathValues path)
+            throws FileFault {
+        Read whole;
+        try {
+            whole = read(file, columns, options, path, RowReader.RowGroups.ALL);
+        } catch (FileFault fault) {
+            assertThatThrownBy(() -> readInParts(file, columns, options, path), "in parts, %s", fault.getMessage())
+                    .isInstanceOf(FileFault.class);
+            throw fault;
+        }
+        Read parts;
+        try {
+            parts = readInParts(file, columns, options, path);
+        } catch (FileFault fault) {
+            throw new AssertionError("only a read in parts fails", fault);
+        }
+        assertThat(parts.rows.equals(whole.rows)).as("the same rows in parts").isTrue();
+        assertThat(parts.deferred == null)
+                .as("whole: %s; in parts: %s", whole.deferred, parts.deferred)
+                .isEqualTo(whole.deferred == null);
+        return whole;
+    }
+
+    private static Read readInParts(MemorySegment file, List<Column> columns, ReadOptions options, PathValues path)
+            throws FileFault {
+        int parts = 2 + (int) (file.byteSize() % 3);
+        SharedFile shared = new SharedFile(parts, 0, 1);
+        List<List<String>> rows = new ArrayList<>();
+        FileFault deferred = null;
+        for (int part = 0; part < parts; part++) {
+            Read read = read(file, columns, options, path, shared.part(part));
+            rows.addAll(read.rows);
+            deferred = deferred != null ? deferred : read.deferred;
+        }
+        return new Read(rows, deferred);
+    }
+
+    private static Read read(
+            MemorySegment file, List<Column> columns, ReadOptions options, PathValues path, RowReader.RowGroups groups)
             throws FileFault {
         List<List<String>> rows = new ArrayList<>();
         Encoder encoder = new Encoder();
         try (RowReader reader = new ParquetReader(columns)) {
             RowReader.Result result =
-                    reader.read(FileContent.of(file), options, path, RowReader.RowGroups.ALL, batch -> {
+                    reader.read(FileContent.of(file), options, path, groups, batch -> {
                         for (int row = 0; row < batch.size(); row++) {
                             List<byte[]> values = new ArrayList<>();
                             for (int column = 0; column < columns.size(); column++) {

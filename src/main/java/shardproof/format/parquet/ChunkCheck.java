@@ -200,12 +200,26 @@ final class ChunkCheck {
                 if (pageIndex != null) {
                     pageIndex.requireEnd();
                 }
-                if (entriesSeen == chunk.values && !unreached.isEmpty()) {
-                    throw FileFault.damaged(
-                            "its statistics give an exact minimum or maximum that no row holds, and DuckDB answers with it");
-                }
             } catch (FileFault e) {
                 note(e);
+            }
+        }
+    }
+
+    /** Another thread counts these entries, which precede this one's first in its page. */
+    void discount(int entries) {
+        entriesSeen -= entries;
+    }
+
+    void checkBounds(SharedFile.Rows read) throws FileFault {
+        if (chunk != null && context.checksReadBack() && statistics != null) {
+            int bits = 0;
+            for (HeldValue bound : unreached) {
+                bits |= 1 << statistics.exactBounds.indexOf(bound);
+            }
+            if (read.missBounds(chunk, entriesSeen, bits)) {
+                note(FileFault.damaged(
+                        "its statistics give an exact minimum or maximum that no row holds, and DuckDB answers with it"));
             }
         }
     }

@@ -163,6 +163,7 @@ final class ChunkReader {
             skip(step);
             left -= step;
         }
+        check.discount(entriesLeft > 0 ? entriesSkipped : 0);
     }
 
     /** Reads the entries' levels, and their values or dictionary indexes. Returns how many of them have a value. */
@@ -195,6 +196,11 @@ final class ChunkReader {
             checkUnused(dictionaryPage);
         }
         check.finish();
+    }
+
+    /** For a flat column, after the last of these rows. */
+    void checkBounds(SharedFile.Rows rows) throws FileFault {
+        check.checkBounds(rows);
     }
 
     /** Query engines also decode a page that no row needs. */

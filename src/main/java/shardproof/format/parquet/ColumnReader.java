@@ -24,8 +24,8 @@ sealed interface ColumnReader permits FlatColumnReader, NestedColumnReader, Rang
     /** Passes over any number of rows, and decompresses as little as it can. */
     void pass(long rows) throws FileFault;
 
-    /** Checks that the column holds no more rows than its row group. */
-    void finish() throws FileFault;
+    /** Follows the last of these rows. If they are the row group's {@code last}, it checks that the column holds no more. */
+    void finish(SharedFile.Rows rows, boolean last) throws FileFault;
 
     /** Lets go of the row group's arrays, before the reader's memory stops counting them. */
     void release();

@@ -143,9 +143,12 @@ final class FlatColumnReader implements ColumnReader {
     }
 
     @Override
-    public void finish() throws FileFault {
+    public void finish(SharedFile.Rows rows, boolean last) throws FileFault {
         try {
-            chunk.finish();
+            if (last) {
+                chunk.finish();
+            }
+            chunk.checkBounds(rows);
         } catch (FileFault e) {
             throw e.inColumn(name());
         }

@@ -168,7 +168,12 @@ final class NestedColumnReader implements ColumnReader {
     }
 
     @Override
-    public void finish() throws FileFault {
+    public void finish(SharedFile.Rows rows, boolean last) throws FileFault {
+        if (!last) {
+            // Only the next row shows whether all leaves have ended this one, and the next thread passes over any surplus.
+            available();
+            return;
+        }
         try {
             for (LeafCursor leaf : leaves) {
                 leaf.finish();

@@ -145,19 +145,23 @@ public final class ParquetReader implements RowReader {
         int count = footer.rowGroups().size();
         try {
             for (int index = 0; index < count; index++) {
-                long rowsInGroup = footer.rowGroups().get(index).rows();
-                if (chosen.includes(index, count)) {
-                    for (RepeatedIndex repeated : choice == null ? planned.repeatedIndexes : List.<RepeatedIndex>of()) {
-                        repeated.check(footer, index, firstRow, context);
+                Footer.RowGroup group = footer.rowGroups().get(index);
+                SharedFile.Rows own = SharedFile.rows(chosen, footer, index, firstRow, context);
+                if (own != null) {
+                    if (choice == null && own.from() == 0) {
+                        for (RepeatedIndex repeated : planned.repeatedIndexes) {
+                            repeated.check(footer, index, firstRow, context);
+                        }
                     }
-                    rowGroup.read(new RowGroupReader.Place(footer, index, firstRow, planned.plans, path), choice, sink);
-                    Footer.RowGroup group = footer.rowGroups().get(index);
-                    for (UncomparedLeaf leaf : planned.uncompared) {
-                        leaf.check(footer, group, context);
+                    rowGroup.read(new RowGroupReader.Place(footer, own, firstRow, planned.plans, path), choice, sink);
+                    if (own.to() == group.rows()) {
+                        for (UncomparedLeaf leaf : planned.uncompared) {
+                            leaf.check(footer, group, context);
+                        }
                     }
-                    rows += rowsInGroup;
+                    rows += own.to() - own.from();
                 }
-                firstRow += rowsInGroup;
+                firstRow += group.rows();
             }
         } catch (FileFault e) {
             if (e.code() == Code.VALUE_INVALID && planned.unsupportedFault != null) {

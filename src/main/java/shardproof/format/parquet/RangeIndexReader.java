@@ -58,7 +58,7 @@ final class RangeIndexReader implements ColumnReader {
     }
 
     @Override
-    public void finish() {}
+    public void finish(SharedFile.Rows rows, boolean last) {}
 
     @Override
     public void release() {}

@@ -49,10 +49,14 @@ final class RowGroupReader implements RowReader.Batch {
     private long firstRow;
     private boolean @Nullable [] leftOut;
 
-    /** A row group of a file, by its own number and that of its first row. */
-    record Place(Footer footer, int index, long firstRow, List<ColumnPlan> plans, PathValues path) {
+    /** Rows of a row group, and the number in the file of that group's first row. */
+    record Place(Footer footer, SharedFile.Rows rows, long firstRow, List<ColumnPlan> plans, PathValues path) {
+        int index() {
+            return rows.rowGroup();
+        }
+
         Footer.RowGroup group() {
-            return footer.rowGroups().get(index);
+            return footer.rowGroups().get(index());
         }
     }
 
@@ -217,8 +221,12 @@ final class RowGroupReader implements RowReader.Batch {
     private void readBatches(Place rowGroup, IntPredicate opened, IntPredicate doneWith, RowReader.BatchSink sink)
             throws FileFault {
         open(rowGroup, opened);
-        for (long left = rowGroup.group().rows(); left > 0; left -= size) {
-            firstRow = rowGroup.firstRow() + rowGroup.group().rows() - left;
+        SharedFile.Rows rows = rowGroup.rows();
+        if (rows.from() > 0) {
+            pass(rows.from());
+        }
+        for (long left = rows.to() - rows.from(); left > 0; left -= size) {
+            firstRow = rowGroup.firstRow() + rows.to() - left;
             handOver(available((int) Math.min(left, BATCH_ROWS)), this, sink);
             if (doneWith.test(rowGroup.index())) {
                 return;
@@ -226,7 +234,7 @@ final class RowGroupReader implements RowReader.Batch {
         }
         for (ColumnReader reader : readers) {
             if (reader != null) {
-                reader.finish();
+                reader.finish(rows, rows.to() == rowGroup.group().rows());
             }
         }
     }

@@ -1,7 +1,14 @@
 package shardproof.worker.read;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import static com.google.common.base.Preconditions.checkState;
 import java.io.IOException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import shardproof.format.FileContent;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -15,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.format.RowReader.RowGroups;
+import shardproof.format.parquet.SharedFile;
 import shardproof.input.RowSource;
 import shardproof.input.Split;
 import shardproof.job.FileRole;
@@ -23,18 +31,10 @@ import shardproof.scan.RowScanner;
 import shardproof.worker.runtime.TaskContext;
 import shardproof.workstore.ReadAhead;
 
-/** Turns one task's open splits into hashed rows, sharing a large file's row groups among as many threads as are free. */
+/** Turns one task's open splits into hashed rows, sharing a large file's rows among as many threads as are free. */
 public final class FileParser implements AutoCloseable {
     /** A file gets one more thread for each of these. */
     public static final long BYTES_PER_THREAD = 24 << 20;
-
-    /** While all cores are busy, a further reader only takes memory. A file must be so many times larger to get one, for the job's end. */
-    private static final int CROWDED_FACTOR = 8;
-
-    /** The process's open parsers and their helpers. */
-    private static final AtomicInteger THREADS = new AtomicInteger();
-
-    private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     private final TaskContext context;
     private final RowScanner.@Nullable RowFilter filter;
@@ -42,7 +42,7 @@ public final class FileParser implements AutoCloseable {
     /** Kept from file to file: one that went round among the tasks would always be in another core's cache. */
     private @Nullable RowScanner ownScanner;
 
-    /** Takes rows one call at a time. Each of a file's threads hands over its row groups in order. */
+    /** Takes rows one call at a time. Each of a file's threads has a number, and hands over runs of rows. */
     public interface Sink {
         void accept(int thread, RowBatch batch);
     }
@@ -61,13 +61,16 @@ public final class FileParser implements AutoCloseable {
     public FileParser(TaskContext context, RowScanner.@Nullable RowFilter filter) {
         this.context = context;
         this.filter = filter;
-        THREADS.incrementAndGet();
+        Crew.THREADS.incrementAndGet();
     }
 
     /** Parses a whole split, whose file has been fetched. */
     public RowScanner.Result parse(Split split, FileRole.Data role, InputReader.Fetched fetched, Sink sink)
             throws IOException, FileFault {
-        RowSource source = context.inputOf(split).open(split, role, fetched::content);
+        // One for each thread and not for each part, since each keeps its buffers until the file is closed.
+        Map<Thread, FileContent> contents = new ConcurrentHashMap<>();
+        RowSource source = context.inputOf(split)
+                .open(split, role, () -> contents.computeIfAbsent(Thread.currentThread(), _ -> fetched.content()));
         return parse(source, split.file().size() / BYTES_PER_THREAD, role, null, sink);
     }
 
@@ -75,23 +78,20 @@ public final class FileParser implements AutoCloseable {
     public RowScanner.Result parse(
             RowSource source, long mostHelpers, FileRole.Data role, @Nullable BitSet chosen, Sink sink)
             throws IOException, FileFault {
-        int helpers = 0;
-        long wanted = Math.min(mostHelpers, Math.max(CORES - THREADS.get(), mostHelpers / CROWDED_FACTOR));
-        while (helpers < wanted && context.helpers.tryAcquire()) {
-            helpers++;
-        }
-        if (helpers == 0) {
+        Crew crew = new Crew(context.helpers, mostHelpers);
+        int parts = crew.parts();
+        if (parts == 1) {
             ownScanner = ownScanner != null ? ownScanner : context.borrowScanner();
             return parse(ownScanner, source, role, share(chosen, 0, 1), batch -> sink.accept(0, batch))
                     .get();
         }
         giveBackScanner();
-        return parseOnThreads(helpers, source, role, chosen, sink);
+        return parseOnThreads(crew, shares(chosen, role, parts), source, role, sink);
     }
 
     @Override
     public void close() {
-        THREADS.decrementAndGet();
+        Crew.THREADS.decrementAndGet();
         giveBackScanner();
     }
 
@@ -103,47 +103,71 @@ public final class FileParser implements AutoCloseable {
     }
 
     private RowScanner.Result parseOnThreads(
-            int helpers, RowSource source, FileRole.Data role, @Nullable BitSet chosen, Sink sink)
+            Crew crew, List<RowGroups> shares, RowSource source, FileRole.Data role, Sink sink)
             throws IOException, FileFault {
-        List<FutureTask<Part>> tasks = new ArrayList<>();
-        for (int index = 0; index <= helpers; index++) {
-            int thread = index;
-            tasks.add(new FutureTask<>(() -> {
-                RowScanner scanner = context.borrowScanner();
-                try {
-                    return parse(scanner, source, role, share(chosen, thread, helpers + 1), batch -> {
-                        synchronized (sink) {
-                            sink.accept(thread, batch);
-                        }
-                    });
-                } finally {
-                    context.giveBack(scanner);
+        AtomicReferenceArray<FutureTask<Part>> tasks = new AtomicReferenceArray<>(shares.size());
+        List<IntConsumer> parts = new ArrayList<>();
+        for (RowGroups share : shares) {
+            int number = parts.size();
+            parts.add(thread -> {
+                FutureTask<Part> task = new FutureTask<>(() -> parseOnThread(thread, source, role, share, sink));
+                tasks.set(number, task);
+                task.run();
+                if (task.state() != Future.State.SUCCESS || task.resultNow().fault != null) {
+                    crew.stop();
                 }
-            }));
+            });
         }
-        THREADS.addAndGet(helpers);
         // The buffer must outlive every thread that reads it, even when one of them has failed.
-        tasks.stream().map(Thread.ofPlatform().daemon()::start).toList().forEach(Uninterruptibles::joinUninterruptibly);
-        THREADS.addAndGet(-helpers);
-        context.helpers.release(helpers);
-        List<Part> parts = new ArrayList<>();
-        for (FutureTask<Part> task : tasks) {
-            parts.add(ReadAhead.await(task));
+        crew.run(parts);
+        // A file that has changed must not be blamed for what its earlier parts showed.
+        List<Part> done = new ArrayList<>();
+        for (int number = 0; number < tasks.length() && tasks.get(number) != null; number++) {
+            done.add(ReadAhead.await(tasks.get(number)));
         }
-        RowScanner.Result whole = parts.getFirst().get();
-        for (Part part : parts.subList(1, parts.size())) {
+        RowScanner.Result whole = done.getFirst().get();
+        for (Part part : done.subList(1, done.size())) {
             whole = plus(whole, part.get());
         }
+        checkState(done.size() == shares.size(), "a part of a file was not read");
         return whole;
     }
 
-    private static RowGroups share(@Nullable BitSet chosen, int thread, int threads) {
+    private Part parseOnThread(int thread, RowSource source, FileRole.Data role, RowGroups share, Sink sink)
+            throws IOException {
+        RowScanner scanner = context.borrowScanner();
+        try {
+            return parse(scanner, source, role, share, batch -> {
+                synchronized (sink) {
+                    sink.accept(thread, batch);
+                }
+            });
+        } finally {
+            context.giveBack(scanner);
+        }
+    }
+
+    /**
+     * Only a first read cuts row groups. Under a range, a part of an archive's file may be read again by fewer columns, which
+     * would leave a gap in the checks of its row group.
+     */
+    private List<RowGroups> shares(@Nullable BitSet chosen, FileRole.Data role, int parts) {
+        boolean cuts = chosen == null
+                && filter == null
+                && (role.owner() != FileRole.ARCHIVE || context.job.rangeBounds() == null);
+        SharedFile shared = new SharedFile(parts);
+        return IntStream.range(0, parts)
+                .mapToObj(part -> cuts ? shared.part(part) : share(chosen, part, parts))
+                .toList();
+    }
+
+    private static RowGroups share(@Nullable BitSet chosen, int part, int parts) {
         if (chosen == null) {
-            return RowGroups.part(thread, threads);
+            return RowGroups.part(part, parts);
         }
         BitSet own = new BitSet();
         int[] groups = chosen.stream().toArray();
-        for (int index = thread; index < groups.length; index += threads) {
+        for (int index = part; index < groups.length; index += parts) {
             own.set(groups[index]);
         }
         return (group, _) -> own.get(group);

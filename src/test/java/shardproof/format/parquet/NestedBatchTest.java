@@ -65,7 +65,7 @@ class NestedBatchTest {
                         reader.values(reader.available(), entries).expand(vector);
                         values.add(hex(vector));
                     }
-                    reader.finish();
+                    reader.finish(new SharedFile.Rows(0, 0, group.rows(), null), true);
                 }
             }
         } catch (FileFault e) {
