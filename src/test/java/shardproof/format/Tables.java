@@ -2,6 +2,7 @@ package shardproof.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
@@ -49,7 +50,9 @@ public final class Tables {
                 throw new AssertionError(count + " rows were counted and " + rows.size() + " handed over");
             }
         }
-        assertThat(readInParts(file, columns, ReadOptions.PLAIN, PathValues.NONE).rows.equals(rows))
+        assertThat(readInParts(file, columns, ReadOptions.PLAIN, PathValues.NONE)
+                        .rows
+                        .equals(rows))
                 .as("the same rows in parts")
                 .isTrue();
         return rows;
@@ -106,18 +109,17 @@ public final class Tables {
         List<List<String>> rows = new ArrayList<>();
         Encoder encoder = new Encoder();
         try (RowReader reader = new ParquetReader(columns)) {
-            RowReader.Result result =
-                    reader.read(FileContent.of(file), options, path, groups, batch -> {
-                        for (int row = 0; row < batch.size(); row++) {
-                            List<byte[]> values = new ArrayList<>();
-                            for (int column = 0; column < columns.size(); column++) {
-                                encoder.clear();
-                                batch.column(column).encode(row, encoder);
-                                values.add(encoder.toByteArray());
-                            }
-                            rows.add(hex(values));
-                        }
-                    });
+            RowReader.Result result = reader.read(FileContent.of(file), options, path, groups, batch -> {
+                for (int row = 0; row < batch.size(); row++) {
+                    List<byte[]> values = new ArrayList<>();
+                    for (int column = 0; column < columns.size(); column++) {
+                        encoder.clear();
+                        batch.column(column).encode(row, encoder);
+                        values.add(encoder.toByteArray());
+                    }
+                    rows.add(hex(values));
+                }
+            });
             return new Read(rows, result.deferredFault());
         }
     }

@@ -218,8 +218,9 @@ final class ChunkCheck {
                 bits |= 1 << statistics.exactBounds.indexOf(bound);
             }
             if (read.missBounds(chunk, entriesSeen, bits)) {
-                note(FileFault.damaged(
-                        "its statistics give an exact minimum or maximum that no row holds, and DuckDB answers with it"));
+                note(
+                        FileFault.damaged(
+                                "its statistics give an exact minimum or maximum that no row holds, and DuckDB answers with it"));
             }
         }
     }

@@ -170,7 +170,8 @@ final class NestedColumnReader implements ColumnReader {
     @Override
     public void finish(SharedFile.Rows rows, boolean last) throws FileFault {
         if (!last) {
-            // Only the next row shows whether all leaves have ended this one, and the next thread passes over any surplus.
+            // Only the next row shows whether all leaves have ended this one, and the next thread passes over any
+            // surplus.
             available();
             return;
         }

@@ -1,7 +1,6 @@
 package shardproof.format.parquet;
 
 import com.google.common.annotations.VisibleForTesting;
-
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.parquet.format.PageType;

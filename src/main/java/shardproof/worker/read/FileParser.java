@@ -1,25 +1,24 @@
 package shardproof.worker.read;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import static com.google.common.base.Preconditions.checkState;
+
 import java.io.IOException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
-import shardproof.format.FileContent;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
+import shardproof.format.FileContent;
 import shardproof.format.FileFault;
 import shardproof.format.RowReader.RowGroups;
 import shardproof.format.parquet.SharedFile;
