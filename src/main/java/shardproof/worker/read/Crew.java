@@ -50,8 +50,8 @@ final class Crew {
             start(() -> {});
             recruit();
         }
-        for (int number = 0; thread(number) instanceof Thread next; number++) {
-            Uninterruptibles.joinUninterruptibly(next);
+        for (int number = 0; number < threadCount(); number++) {
+            Uninterruptibles.joinUninterruptibly(thread(number));
         }
     }
 
@@ -60,8 +60,12 @@ final class Crew {
         waiting.clear();
     }
 
-    private synchronized @Nullable Thread thread(int number) {
-        return number < threads.size() ? threads.get(number) : null;
+    private synchronized int threadCount() {
+        return threads.size();
+    }
+
+    private synchronized Thread thread(int number) {
+        return threads.get(number);
     }
 
     private synchronized @Nullable IntConsumer next() {
