@@ -44,7 +44,7 @@ In the tests, a gate sends under 10 HEADs for 400 files, and finds the one file 
 
 - **A record can be out of date,** since `UpdateObjectEncryption` keeps the ETag and the time. So the gate sends a HEAD for the first and the last file of each key on a page,
   and tries the key that it names now. If either differs from the record, it asks about all those files. That catches a batch job, but not single files between two
-  unchanged ones. Only a request for each file could, which an audit makes. It is among the known issues.
+  unchanged ones. Only a request for each file can, which an audit makes, and [a gate too if it can afford them](#asking-each-file).
 - **A page without the field is not believed,** and each of its files gets a HEAD. That is why a file without a key says `no-key`. So the verdicts of earlier releases are tested exactly, but slowly.
   Other stores get that HEAD anyway, and their unencrypted archives keep the pages that they had.
 - **The key is no part of the content.** Two pages that differ in it compare as equal, so new encryption voids nothing. But a manifest that is lost cannot be made again after it, nor can one of 0.8.0 that
@@ -55,6 +55,27 @@ In the tests, a gate sends under 10 HEADs for 400 files, and finds the one file 
 An object in an archive tier gives no byte, and refusing it would refuse sound archives. So a warm object of the same key is preferred, and otherwise a HEAD asks for
 the checksum, for which Amazon documents that it needs `kms:Decrypt`. A cold object without a checksum proves nothing. Neither does a read that S3 serves from a cached Bucket Key.
 The design also wanted a warning if the source shares the archive's key. That is not built.
+
+## Asking each file
+
+Session 2. Amazon's reference for `UpdateObjectEncryption` says that it moves no data, and keeps the storage class, the dates, the ETag and the checksum. A listing has no field for encryption.
+So nothing but a HEAD or GET of the file shows a new key. An S3 Inventory is a day old, and CloudTrail's data events are off by default, so neither can vouch for a file.
+
+The figures are computed from Amazon's 5,500 requests a second for one prefix and $0.40 for a million HEADs. Nothing ran on Amazon.
+
+| A gate for | Files | Time | Price |
+|---|---|---|---|
+| One of 150 shards, with folders by tenant | 133,000 | 24 s | $0.05 |
+| The limit | 300,000 | 55 s | $0.12 |
+| All shards, or one shard of an archive whose files mix all | 20 million | 61 min | $8 |
+
+The price is no obstacle, but an hour is: the gate should take two minutes, and its answer ages while it asks. Amazon spreads a busy bucket over more prefixes only gradually, and throttles production meanwhile.
+So `check` and `release` ask each file of the job's own archive up to the limit, and above it take the recorded keys as before. The manual names that limit, and the operator can stay below it by releasing a few shards at a time.
+
+- The first pass counts the files whose record it took, and a second asks them. That reads the pages twice. A budget for each task would save this, but pages are dealt unevenly, so no exact limit could be stated,
+  and a large gate would spend a minute on a sample of 1.5%.
+- The limit is for the whole gate, since each shard of a live archive has its own node.
+- Other jobs' homes keep the recorded keys. Each was asked by its own gate, and one gate may look at a hundred of them. A certificate permits no deletion, and keeps them too.
 
 ## What a tester (a model) found
 

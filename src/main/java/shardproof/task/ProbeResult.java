@@ -14,10 +14,16 @@ public sealed interface ProbeResult extends Result {
      * @param first by shard, or under {@code FileEntry.ANY_SHARD} for files of several, the file that expires first
      * @param absent a file that the store lists but no longer has; the search has then stopped
      * @param untold why nothing is known of some other files than {@code first}
+     * @param recordedKeys for how many files it took the page's word on the encryption key
      */
     @JsonTypeName("expiries")
-    record Expiries(Map<Integer, Expiring> first, @Nullable String absent, Result.@Nullable Refused untold)
-            implements ProbeResult {}
+    record Expiries(
+            Map<Integer, Expiring> first, @Nullable String absent, Result.@Nullable Refused untold, long recordedKeys)
+            implements ProbeResult {
+        public Expiries(Map<Integer, Expiring> first, @Nullable String absent, Result.@Nullable Refused untold) {
+            this(first, absent, untold, 0);
+        }
+    }
 
     record Expiring(String path, Instant at) {}
 

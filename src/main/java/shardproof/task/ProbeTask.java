@@ -22,6 +22,7 @@ public sealed interface ProbeTask<R extends Result> extends Task<R> {
      *
      * @param looksAround whether the folders above both sides must be open to a listing too
      * @param archive null for the job's own
+     * @param eachKey whether each file is asked for its encryption key, even if its page names one
      */
     @JsonTypeName("expiry")
     record Expiry(
@@ -30,11 +31,28 @@ public sealed interface ProbeTask<R extends Result> extends Task<R> {
             int part,
             int parts,
             boolean looksAround,
-            @Nullable AnyArchive archive) implements ProbeTask<ProbeResult.Expiries> {
+            @Nullable AnyArchive archive,
+            boolean eachKey)
+            implements ProbeTask<ProbeResult.Expiries> {
+
+        public Expiry(
+                String node,
+                List<Integer> shards,
+                int part,
+                int parts,
+                boolean looksAround,
+                @Nullable AnyArchive archive) {
+            this(node, shards, part, parts, looksAround, archive, false);
+        }
+
+        /** For a second pass, after the first has looked around. */
+        public Expiry forEachKey() {
+            return new Expiry(node, shards, part, parts, false, archive, true);
+        }
 
         /** Only the first part looks around. */
         public Expiry withPart(int other) {
-            return new Expiry(node, shards, other, parts, looksAround && other == 0, archive);
+            return new Expiry(node, shards, other, parts, looksAround && other == 0, archive, eachKey);
         }
     }
 

@@ -71,7 +71,7 @@ class KeysAndReplicasTest {
         service = LocalService.open(folder.resolve("state"), Stores.open(server.environment("http://127.0.0.1")), 2);
     }
 
-    /** Only there does the gate not ask about each file. */
+    /** Only there does the question about expiry not ask about each file. */
     private void onAmazon() throws IOException {
         service.close();
         service = LocalService.open(folder.resolve("amazon"), AsAmazon.open(server.environment("http://127.0.0.1")), 2);
@@ -121,8 +121,10 @@ class KeysAndReplicasTest {
         }
 
         requests.clear();
-        assertThat(check(job)).isNull();
+        assertThat(certify(job)).isNull();
         assertThat(requestsFor("HEAD", "rows/")).hasSizeLessThan(10);
+        disabledKeys.add("rare");
+        assertThat(requireNonNull(certify(job)).reason()).contains("the key rare");
         assertStoppedBy(job, "rare");
     }
 
@@ -165,16 +167,16 @@ class KeysAndReplicasTest {
     }
 
     @Test
-    @KnownBug("the gate believes the record of a file between two whose keys are unchanged")
     void onAmazonOneFileThatIsEncryptedAnewIsFound() throws IOException {
         onAmazon();
         putMany("arc/rows/", "common");
         Job job = verify("notes", "src/export/", "arc/rows/");
         put("arc/rows/1200", row(1200).withHeader(KEY, "stray"));
-        checkState(check(job) == null);
+        requests.clear();
+        assertThat(check(job)).isNull();
+        assertThat(requestsFor("HEAD", "rows/")).hasSizeBetween(400, 409);
 
-        disabledKeys.add("stray");
-        assertThat(check(job)).isNotNull();
+        assertStoppedBy(job, "stray");
     }
 
     @Test
@@ -416,7 +418,17 @@ class KeysAndReplicasTest {
     }
 
     private @Nullable Refusal check(Job job) {
-        var outcome = service.call(new Request.Check(job, List.of(new Request.Claim(0, null, null)), false))
+        return gate(job, false);
+    }
+
+    /** It takes the recorded keys, as does a gate that covers too many files to ask each. */
+    private @Nullable Refusal certify(Job job) {
+        return gate(job, true);
+    }
+
+    private @Nullable Refusal gate(Job job, boolean certificateOnly) {
+        var outcome = service.call(
+                        new Request.Check(job, List.of(new Request.Claim(0, null, null)), false, certificateOnly))
                 .outcomes()
                 .getFirst();
         return outcome.refusal() == null ? null : new Refusal(requireNonNull(outcome.code()), outcome.refusal());

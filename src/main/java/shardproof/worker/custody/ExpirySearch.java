@@ -51,6 +51,7 @@ final class ExpirySearch {
     private final TaskContext context;
     private final Map<Integer, ProbeResult.Expiring> first = new TreeMap<>();
     private Result.@Nullable Refused untold;
+    private long recordedKeys;
 
     /** What the store has said of one file. */
     private record Told(@Nullable Instant expires, Result.@Nullable Refused untold) {}
@@ -92,7 +93,7 @@ final class ExpirySearch {
         if (other == null && search.untold != null && search.first.isEmpty()) {
             throw new RefusalException(search.untold);
         }
-        return new ProbeResult.Expiries(search.first, null, search.untold);
+        return new ProbeResult.Expiries(search.first, null, search.untold, search.recordedKeys);
     }
 
     private void search(ProbeTask.Expiry task, ProbeTask.AnyArchive asked) throws IOException {
@@ -164,7 +165,8 @@ final class ExpirySearch {
                     return null;
                 };
                 askOf(keys.witnesses(), forKey);
-                askOf(keys.doubted(), forKey);
+                askOf(task.eachKey() ? keys.unasked() : keys.doubted(), forKey);
+                recordedKeys += keys.unasked().size();
             }
         });
         if (task.part() == 0) {

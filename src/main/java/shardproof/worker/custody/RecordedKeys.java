@@ -50,6 +50,11 @@ final class RecordedKeys {
                 .toList();
     }
 
+    /** The files whose keys are known only from the page. */
+    List<FileEntry> unasked() {
+        return byKey.values().stream().filter(entry -> !learnt.contains(entry)).toList();
+    }
+
     /** Many threads may call it. */
     void learn(FileEntry entry) throws IOException {
         if (!keyring.learn(entry.file().physical()).equals(entry.encryptionKey())) {
