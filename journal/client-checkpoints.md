@@ -50,15 +50,45 @@ A restore adds no link of its own. Otherwise the client would at once be ahead o
 - **With `--state`, checkpoints are kept by path,** so that work on a copy raises no alarm in the original. Commands that only read the folder take no part, since the rollback marker in the same home voids their verdicts.
 - **A home that cannot be written** gives a warning, and no refusal. It equals a fresh container, which we cannot refuse either.
 
+## Other places, and lost voids
+
+Session 2 closed [two holes](bugs/checkpoints-guard-one-place.md) that the first design had left.
+
+**A checkpoint makes two claims, and only one belongs to a place.** "This ledger had come so far" is about one folder or cluster, since a copy may grow without harm. "This job owes these rows" is true wherever the job is.
+
+| Option | Outcome |
+|---|---|
+| File checkpoints by the deployment or its signing key | A new ledger with an old bundle has another key, so it misses that. And a `verify` in a copy would void the original's verdicts. |
+| A new place adopts the others' checkpoints once | It misses what the original releases afterwards. |
+| An option that declares a drill | `XDG_STATE_HOME` does that already, and a forgotten option would have to be safe anyway. |
+| **Show the other places' checkpoints too, as `elsewhere`** | Built. They can stop gates and audits, but never void a verdict, and are never deleted. |
+
+So a release or an act in a copy stops the original, until the operator deletes the file that the message names. That is on purpose. A drill and a real release in a copy are the same commands with the same signatures,
+and only the operator knows whether a source was deleted on them. A trial that only verifies and audits changes nothing.
+Another deployment answers only for jobs that both keep. Otherwise, retiring and forgetting a job that was handed over would tell its new ledger to restore the retirement.
+`audit --bundle` used to warn, and now withholds a pass. It still reports a failure, which the manual uses to compare two forks.
+
+A gate or an audit reads one small file for each place that the account has used, and sends a further request only if another place has a different head of one of its jobs.
+The tests give each temporary folder an account of its own, since many copy one stored state.
+
+**A lost void needs a link.** `Timeline` chains each entry that adds an event to any job's history, and a checkpoint has the length and the last link. We did not list the kinds of bad news, since the next kind would be forgotten.
+
+| Option | Outcome |
+|---|---|
+| An id for each term of leadership | It misses machines that are restored with their memory. |
+| Every entry | Finished tasks would add millions of links, and no client acts on them. |
+| Only the latest links | An account that was away for longer gets a false alarm or a false pass. |
+| **48 bits for each entry with an event** | Built. It takes 8 bytes, so a thousand such entries a day add 3 MB a year. |
+
+The link hashes the entry's bytes and not its events, whose wording a later version may change while it replays the log.
+
 ## What stays open
 
 - A ledger that goes back together with the client's files, an account that has seen nothing, and an old bundle in a stranger's hands equal a history without the release.
 - A node whose disk and work store predate a revocation equals one whose cluster revoked nobody. A client that saw the revocation now passes nothing on such a ledger, but the node cannot know.
 - Old control nodes that hear nothing of a recovery equal a sound cluster whose store is down. Their clients refuse them once they have seen the new epoch.
-- A lost void or failed audit is noticed only while the ledger has fewer entries than the client saw.
 - A rollback in the moment between a reply and the next exchange is missed, and so is one of a release whose command was killed before that exchange.
 - Chains begin at the upgrade, so an older bundle is [matched by the deployment that made it](bugs/checkpoint-misses-bundle-of-0.8.md).
-- A ledger at another path, or a new cluster, [is not shown the old checkpoints](bugs/checkpoints-guard-one-place.md).
 - A clone of a cluster with the same credentials is the same cluster to its clients, so using both raises the alarm.
 
 The first three had tests that were expected to fail. No code could pass them without refusing the sound twin, so they are gone, and the manual lists the cases among its limits.

@@ -18,7 +18,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [`cancel` did not reach an audit of a moved archive](cancel-misses-moved-audit.md)
 - [The manual let a passed `check` delete files with rows outside the range](check-permits-rows-outside-range.md)
 - [A checkpoint did not recognise a job that an older bundle had restored](checkpoint-misses-bundle-of-0.8.md)
-- [Checkpoints miss a ledger at another place, and a lost void after further writes](checkpoints-guard-one-place.md) (**left open**)
+- [Checkpoints miss a ledger at another place, and a lost void after further writes](checkpoints-guard-one-place.md)
 - [An archive partitioned by a column named `shard` could not be described](column-named-shard.md)
 - [Of two bundles with one name, one was lost](concurrent-bundles-overwrite.md)
 - [A key with a control character stopped the deletion of its batch](control-character-stops-deletion.md)

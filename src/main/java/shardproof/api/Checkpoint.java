@@ -2,6 +2,8 @@ package shardproof.api;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * How far a ledger has come. A client keeps the latest that it has seen, and shows it to the ledger later, so that a
@@ -9,25 +11,64 @@ import java.util.Objects;
  *
  * @param entries how many entries have taken effect since format 12
  * @param recoveries how many of them have voided every verdict because others may have been lost
+ * @param position how far the jobs' histories have come
  * @param heads one for each job that has had an obligation or an act
  * @param revoked the names of the revoked credentials
  * @param mac authenticates the rest. Only the deployment can make or test it.
  */
 public record Checkpoint(
-        String deployment, long entries, long recoveries, List<Head> heads, List<String> revoked, String mac) {
+        String deployment,
+        long entries,
+        long recoveries,
+        Position position,
+        List<Head> heads,
+        List<String> revoked,
+        String mac) {
     public Checkpoint {
         Objects.requireNonNull(deployment);
+        Objects.requireNonNull(position);
         heads = List.copyOf(heads);
         revoked = List.copyOf(revoked);
         Objects.requireNonNull(mac);
     }
 
     /**
+     * What it can ask of a ledger at another place, whose checkpoint is {@code current}. Another deployment answers only
+     * for the jobs that both keep, since a job may have been handed over. Heads that are equal are left out.
+     */
+    public Checkpoint beyond(Checkpoint current) {
+        boolean same = deployment.equals(current.deployment);
+        Set<String> kept = current.heads.stream()
+                .filter(head -> !head.forgotten)
+                .map(Head::job)
+                .collect(Collectors.toSet());
+        return new Checkpoint(
+                deployment,
+                0,
+                0,
+                Position.START,
+                heads.stream()
+                        .filter(head -> same || (!head.forgotten && kept.contains(head.job)))
+                        .filter(head -> !current.heads.contains(head))
+                        .toList(),
+                revoked.stream()
+                        .filter(name -> same && !current.revoked.contains(name))
+                        .toList(),
+                "");
+    }
+
+    /** So many {@code links} of the chain of all events, and the {@code last} of them. */
+    public record Position(long links, String last) {
+        public static final Position START = new Position(0, "");
+    }
+
+    /**
      * The newest links of a job's hash chain.
      *
      * @param root its first link, by which another deployment recognises the job after a restore
+     * @param forgotten whether the ledger keeps the job no more
      */
-    public record Head(String job, String root, List<String> links) {
+    public record Head(String job, String root, List<String> links, boolean forgotten) {
         public Head {
             Objects.requireNonNull(job);
             Objects.requireNonNull(root);
@@ -48,12 +89,16 @@ public record Checkpoint(
     }
 
     /** A checkpoint's standing, and what the ledger lacks of it. */
-    public record Comparison(Standing standing, List<String> jobs, List<String> revoked) {}
+    public record Comparison(Standing standing, List<String> jobs, List<String> revoked) {
+        public static Comparison lacking(String job) {
+            return new Comparison(Standing.AHEAD, List.of(job), List.of());
+        }
+    }
 
     /**
      * The reply to {@link Request.Checkpoints}.
      *
-     * @param seen one for each checkpoint of the request, in its order
+     * @param seen one for each checkpoint of the request, in its order, and with those from elsewhere last
      * @param rolledBack whether they have shown a rollback that the ledger had not recorded
      */
     public record Compared(Checkpoint current, List<Comparison> seen, boolean rolledBack) {}

@@ -8,6 +8,7 @@ import java.lang.reflect.ParameterizedType;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
@@ -432,11 +433,14 @@ public sealed interface Request<R> {
     /**
      * Reads the ledger's checkpoint, and compares it with those that the caller has {@code seen}. Any role may thus make
      * the ledger record a rollback, since only a checkpoint that the deployment has issued can show one.
+     *
+     * @param elsewhere those from other state folders and clusters, which may be ahead, but show no rollback
      */
     @Route("/v1/checkpoints")
-    record Checkpoints(List<Checkpoint> seen) implements Read<Checkpoint.Compared> {
+    record Checkpoints(List<Checkpoint> seen, List<Checkpoint> elsewhere) implements Read<Checkpoint.Compared> {
         public Checkpoints {
             seen = List.copyOf(seen);
+            elsewhere = List.copyOf(Objects.requireNonNullElse(elsewhere, List.of()));
         }
     }
 

@@ -19,7 +19,7 @@ import shardproof.api.ShardStatus;
 import shardproof.api.UnavailableException;
 import shardproof.cli.client.AuditRun;
 import shardproof.cli.client.Connection;
-import shardproof.cli.client.SavedCheckpoints;
+import shardproof.cli.client.LostHistory;
 import shardproof.cli.output.AuditCoverage;
 import shardproof.cli.output.JsonOutput;
 import shardproof.cli.output.StatusReport;
@@ -154,15 +154,20 @@ final class AuditCommand extends Subcommand {
             if (!bundleOptions.hasKey()) {
                 remark("Without --key, the bundle's signatures are tested only against the keys that it holds itself.");
             }
-            if (SavedCheckpoints.areAheadOf(export)) {
-                remark("This account has seen obligations or acts of the job that the bundle lacks, and this audit does"
-                        + " not cover them. Audit a newer bundle.");
-            }
             try (var state = TemporaryFolder.create(_ -> {});
                     var service = Connection.local(state.path())) {
                 JobFile asked = file != null ? file : new JobFile(export.job(), null);
                 bundle.lend(export, service);
-                return report(asked.job(), AuditRun.complete(service, asked, chosen(asked), true, err()));
+                AuditRun audit = AuditRun.complete(service, asked, chosen(asked), true, err());
+                LostHistory lost = checkpoints().lackingIn(export);
+                if (!lost.isEmpty()) {
+                    // A failure is still reported, since it names the tenants in which two histories differ.
+                    if (ExitCode.of(audit.ended().status()) == ExitCode.OK) {
+                        throw new UnavailableException("no audit can pass. " + lost.adviceForBundle());
+                    }
+                    remark(lost.adviceForBundle());
+                }
+                return report(asked.job(), audit);
             }
         }
     }

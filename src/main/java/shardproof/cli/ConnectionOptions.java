@@ -70,14 +70,15 @@ final class ConnectionOptions {
     }
 
     private Connection local(Path folder) throws IOException {
-        SavedCheckpoints saved = SavedCheckpoints.ofState(folder);
+        SavedCheckpoints saved = Main.checkpointsOf(command).ofState(folder);
         return guarded(Connection.local(folder), saved);
     }
 
     private Connection cluster() {
         return guarded(
                 Connection.cluster(Objects.requireNonNull(servers), System.getenv()),
-                SavedCheckpoints.ofCluster(Credential.from(System.getenv()).clusterId()));
+                Main.checkpointsOf(command)
+                        .ofCluster(Credential.from(System.getenv()).clusterId(), servers));
     }
 
     private Connection guarded(Connection service, SavedCheckpoints saved) {

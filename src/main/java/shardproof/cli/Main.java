@@ -25,6 +25,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 import shardproof.api.UnavailableException;
+import shardproof.cli.client.CheckpointHome;
 import shardproof.cli.output.RelayedOutput;
 import shardproof.cli.output.StandardOutput;
 import shardproof.cli.output.Text;
@@ -56,7 +57,11 @@ public final class Main {
     @Option(names = "--version", versionHelp = true, description = "Show the version.")
     boolean version;
 
-    private Main() {}
+    private final CheckpointHome checkpoints;
+
+    private Main(CheckpointHome checkpoints) {
+        this.checkpoints = checkpoints;
+    }
 
     /** In the order that help lists them. */
     static Map<String, Class<?>> commands() {
@@ -116,7 +121,7 @@ public final class Main {
             boolean relayed = arguments.length > 0 && arguments[0].equals("release") && RelayedOutput.isNeeded();
             var out = new PrintWriter(relayed ? new RelayedOutput() : new StandardOutput(), true, UTF_8);
             var err = new PrintWriter(new FileOutputStream(FileDescriptor.err), true, UTF_8);
-            status = run(out, err, out::close, arguments);
+            status = new Main(CheckpointHome.ofAccount()).run(out, err, out::close, arguments);
         } catch (Throwable crash) {
             // Left to the JVM this would exit with 1, which means MISMATCH.
             crash.printStackTrace(System.err);
@@ -150,11 +155,21 @@ public final class Main {
 
     /** Runs one command line in this process. */
     public static int run(PrintWriter out, PrintWriter err, String... arguments) {
-        return run(out, err, out::flush, arguments);
+        return run(out, err, CheckpointHome.ofAccount(), arguments);
     }
 
-    private static int run(PrintWriter out, PrintWriter err, Runnable endOutput, String... arguments) {
-        var line = new CommandLine(new Main());
+    /** The same for an account that keeps its checkpoints elsewhere. */
+    public static int run(PrintWriter out, PrintWriter err, CheckpointHome checkpoints, String... arguments) {
+        return new Main(checkpoints).run(out, err, out::flush, arguments);
+    }
+
+    /** Those of the account that runs this command. */
+    static CheckpointHome checkpointsOf(CommandSpec command) {
+        return ((Main) command.root().userObject()).checkpoints;
+    }
+
+    private int run(PrintWriter out, PrintWriter err, Runnable endOutput, String... arguments) {
+        var line = new CommandLine(this);
         line.getCommandSpec().version("shardproof " + Main.class.getPackage().getImplementationVersion());
         Map<String, Class<?>> commands = commands();
         // Modelling a command takes reflection, which would be most of a short command's time if done for all.

@@ -6,7 +6,6 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import shardproof.api.Reply;
 import shardproof.cli.client.Connection;
-import shardproof.cli.client.SavedCheckpoints;
 import shardproof.common.BadInputException;
 import shardproof.control.custody.export.JobExport;
 import shardproof.evidence.Bundle;
@@ -48,10 +47,10 @@ final class RestoreCommand extends Subcommand {
                             + restored.damagedFiles() + "). Restore another copy of it too");
                 }
                 bundle.warnOfLosses(export, this::remark);
-                if (SavedCheckpoints.areAheadOf(export)) {
+                if (!checkpoints().lackingIn(export).isEmpty()) {
                     remark(
                             "This account has seen obligations or acts of the job that the bundle lacks. Unless the ledger"
-                                    + " has them already, no audit covers them.");
+                                    + " has them already, no gate or audit can pass.");
                 }
                 say("Restore any newer bundle too, and then run verify.");
             }

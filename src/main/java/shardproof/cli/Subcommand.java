@@ -5,6 +5,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
+import shardproof.cli.client.CheckpointHome;
 import shardproof.cli.output.Text;
 
 /** A command, whose answer goes to standard output and whose remarks go to standard error. */
@@ -20,6 +21,10 @@ abstract class Subcommand implements Callable<Integer> {
 
     final PrintWriter err() {
         return spec.commandLine().getErr();
+    }
+
+    final CheckpointHome checkpoints() {
+        return Main.checkpointsOf(spec);
     }
 
     /** Prints one line of the answer, for a person. */

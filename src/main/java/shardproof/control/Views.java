@@ -59,7 +59,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
             case Request.History request -> new JobHistory(ledger, evidence).page(request);
             case Request.ManifestNode request -> node(request.sha256());
             case Request.KeptJob request -> kept(require(ledger, request.name()));
-            case Request.Checkpoints request -> ledger.compare(request.seen());
+            case Request.Checkpoints request -> ledger.compare(request.seen(), request.elsewhere());
             case Request.Folders _ -> folders();
             case Request.Overview _ ->
                 new Reply.Deployment(

@@ -47,8 +47,8 @@ public record HashChain(List<String> links, Set<String> heads) {
         return heads.containsAll(head.links()) || Set.copyOf(links).containsAll(head.links());
     }
 
-    Checkpoint.Head head(String job) {
-        return new Checkpoint.Head(job, links.getFirst(), List.copyOf(heads));
+    Checkpoint.Head head(String job, boolean forgotten) {
+        return new Checkpoint.Head(job, links.getFirst(), List.copyOf(heads), forgotten);
     }
 
     HashChain extendedBy(Collection<String> ids) {

@@ -132,6 +132,10 @@ public final class History {
         put(events.isEmpty() ? 0 : events.lastKey() + 1, event);
     }
 
+    boolean hasFresh() {
+        return !fresh.isEmpty();
+    }
+
     /** The events since the last call. */
     List<Event> takeFresh() {
         List<Event> taken = List.copyOf(fresh);

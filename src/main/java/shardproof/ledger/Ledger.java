@@ -78,7 +78,7 @@ public final class Ledger implements Machine {
             if (version < Entry.GUARDED) {
                 throw e;
             }
-            return brokeOff(e);
+            return brokeOff(e, version, bytes);
         }
         Entry.checkVersion(entry.version());
         try {
@@ -86,11 +86,11 @@ public final class Ledger implements Machine {
                 byte[] whole = gather(part);
                 return whole == null ? Outcome.APPLIED : outcome(whole);
             }
-            return deliver(entry);
+            return deliver(entry, bytes);
         } catch (BadInputException e) {
             return Outcome.refused(e.getMessage());
         } catch (RuntimeException e) {
-            return brokeOff(e);
+            return brokeOff(e, entry.version(), bytes);
         } finally {
             tellListener();
         }
@@ -146,8 +146,9 @@ public final class Ledger implements Machine {
     }
 
     /** Issues the current checkpoint, and says how those that a client has seen relate to it. */
-    public synchronized Checkpoint.Compared compare(List<Checkpoint> seen) {
-        return held.lineage.compare(seen, Objects.requireNonNull(held.deployment), held.revoked);
+    public synchronized Checkpoint.Compared compare(List<Checkpoint> seen, List<Checkpoint> elsewhere) {
+        return held.lineage.compare(
+                seen, elsewhere, Objects.requireNonNull(held.deployment), held.revoked, held.jobs.byName.keySet());
     }
 
     public synchronized HashChain chain(String job) {
@@ -304,9 +305,13 @@ public final class Ledger implements Machine {
         return held.deliveries.add(part);
     }
 
-    private synchronized Outcome deliver(Entry entry) {
+    private synchronized Outcome deliver(Entry entry, byte[] bytes) {
         converted.clear();
-        return held.deliver(entry);
+        try {
+            return held.deliver(entry);
+        } finally {
+            held.linkEvents(entry.version(), bytes);
+        }
     }
 
     private synchronized void tellListener() {
@@ -314,7 +319,7 @@ public final class Ledger implements Machine {
                 (name, job) -> job.shards.history.takeFresh().forEach(event -> listener.accept(name, event)));
     }
 
-    private synchronized Outcome brokeOff(RuntimeException failure) {
+    private synchronized Outcome brokeOff(RuntimeException failure, int version, byte[] bytes) {
         // The exception's message could quote the entry, which may hold a key.
         String cause = "an entry of the ledger could not be applied";
         LoggerFactory.getLogger(Ledger.class)
@@ -324,6 +329,8 @@ public final class Ledger implements Machine {
                         failure.getClass().getName());
         converted.clear();
         held.jobs.all().forEach(job -> job.distrust(cause, new Command.Stamp("ledger", Instant.EPOCH.toString())));
+        held.linkEvents(version, bytes);
+        tellListener();
         return Outcome.refused(cause);
     }
 

@@ -111,6 +111,13 @@ final class LedgerState {
         }
     }
 
+    /** After an entry, and before its events are told. */
+    void linkEvents(int version, byte[] entry) {
+        if (version >= Entry.CHECKPOINTED && jobs.all().stream().anyMatch(job -> job.shards.history.hasFresh())) {
+            lineage = lineage.linking(entry);
+        }
+    }
+
     private Map<String, Custody> custodies() {
         return jobs.lasting().collect(Collectors.toMap(job -> job.job().name(), JobLedger::owed));
     }

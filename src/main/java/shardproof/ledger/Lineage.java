@@ -10,7 +10,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import shardproof.api.Checkpoint;
 import shardproof.api.Checkpoint.Comparison;
 import shardproof.api.Checkpoint.Standing;
@@ -23,11 +26,12 @@ import shardproof.rules.custody.Obligation;
  *
  * @param chains by the job's name. A chain outlasts its job, since a client may return with a checkpoint from before.
  */
-record Lineage(long entries, long recoveries, Map<String, HashChain> chains) {
-    static final Lineage NONE = new Lineage(0, 0, Map.of());
+record Lineage(long entries, long recoveries, Map<String, HashChain> chains, Timeline timeline) {
+    static final Lineage NONE = new Lineage(0, 0, Map.of(), Timeline.EMPTY);
 
     Lineage {
         chains = ImmutableSortedMap.copyOf(chains);
+        timeline = Objects.requireNonNullElse(timeline, Timeline.EMPTY);
     }
 
     HashChain chain(String job) {
@@ -64,26 +68,41 @@ record Lineage(long entries, long recoveries, Map<String, HashChain> chains) {
         return new Lineage(
                 entries + (applied ? 1 : 0),
                 recoveries + (command instanceof Command.Recover ? 1 : 0),
-                changed.isEmpty() ? chains : changed);
+                changed.isEmpty() ? chains : changed,
+                timeline);
     }
 
-    Checkpoint.Compared compare(List<Checkpoint> seen, Deployment deployment, Set<String> revoked) {
+    Lineage linking(byte[] entry) {
+        return new Lineage(entries, recoveries, chains, timeline.extendedBy(entry));
+    }
+
+    /** Those from {@code elsewhere} change nothing, and so need not be genuine. */
+    Checkpoint.Compared compare(
+            List<Checkpoint> seen,
+            List<Checkpoint> elsewhere,
+            Deployment deployment,
+            Set<String> revoked,
+            Set<String> keptJobs) {
         List<Checkpoint.Head> heads = chains.entrySet().stream()
-                .map(chain -> chain.getValue().head(chain.getKey()))
+                .map(chain -> chain.getValue().head(chain.getKey(), !keptJobs.contains(chain.getKey())))
                 .toList();
-        var unsigned = new Checkpoint(deployment.id(), entries, recoveries, heads, List.copyOf(revoked), "");
+        Function<String, Checkpoint> current = mac ->
+                new Checkpoint(deployment.id(), entries, recoveries, timeline.end(), heads, List.copyOf(revoked), mac);
         return new Checkpoint.Compared(
-                new Checkpoint(
-                        deployment.id(), entries, recoveries, heads, unsigned.revoked(), mac(unsigned, deployment)),
-                seen.stream().map(each -> compare(each, deployment, revoked)).toList(),
+                current.apply(mac(current.apply(""), deployment)),
+                Stream.concat(
+                                seen.stream()
+                                        .map(each -> each.deployment().equals(deployment.id())
+                                                        && !isGenuine(each, deployment)
+                                                ? new Comparison(Standing.FORGED, List.of(), List.of())
+                                                : compare(each, deployment, revoked)),
+                                elsewhere.stream().map(each -> compare(each, deployment, revoked)))
+                        .toList(),
                 seen.stream().anyMatch(each -> showsNewRollback(each, deployment, revoked)));
     }
 
     private Comparison compare(Checkpoint seen, Deployment deployment, Set<String> revoked) {
         boolean own = seen.deployment().equals(deployment.id());
-        if (own && !isGenuine(seen, deployment)) {
-            return new Comparison(Standing.FORGED, List.of(), List.of());
-        }
         List<Checkpoint.Head> known = seen.heads().stream()
                 .filter(head -> chain(head.job()).isOfSameJob(head, seen.deployment(), deployment.id()))
                 .toList();
@@ -105,6 +124,7 @@ record Lineage(long entries, long recoveries, Map<String, HashChain> chains) {
         return recoveries <= seen.recoveries()
                 && isGenuine(seen, deployment)
                 && (entries < seen.entries()
+                        || !timeline.hasPassed(seen.position())
                         || compare(seen, deployment, revoked).standing() == Standing.AHEAD);
     }
 
@@ -129,7 +149,13 @@ record Lineage(long entries, long recoveries, Map<String, HashChain> chains) {
 
     private static String mac(Checkpoint of, Deployment deployment) {
         String content = Json.sha256(
-                "shardproof checkpoint 1", of.deployment(), of.entries(), of.recoveries(), of.heads(), of.revoked());
+                "shardproof checkpoint 1",
+                of.deployment(),
+                of.entries(),
+                of.recoveries(),
+                of.position(),
+                of.heads(),
+                of.revoked());
         return Hashing.hmacSha256(deployment.signingKey().getBytes(UTF_8))
                 .hashString(content, UTF_8)
                 .toString();

@@ -26,7 +26,6 @@ import shardproof.api.Api;
 import shardproof.api.Request;
 import shardproof.certificate.Sealed;
 import shardproof.cli.client.CancelSignal;
-import shardproof.cli.client.SavedCheckpoints;
 import shardproof.common.Json;
 import shardproof.control.LocalService;
 import shardproof.job.Job;
@@ -417,7 +416,7 @@ class AuditCommandTest {
         site.onJob("bundle", "--out", newer, "--passphrase-file", passphrase).expect(0);
         remove(site.state());
         // An account that has seen the later release passes no audit without it, as RolledBackStateTest shows.
-        remove(SavedCheckpoints.ofState(site.state()).folder());
+        remove(Result.checkpoints(site.state()).ofState(site.state()).folder());
         restore(site.state()).expect(0);
         site.onJob("audit").expect(3);
         site.onJob("verify", "--shard", 3).expect(0);

@@ -7,19 +7,38 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import shardproof.cli.client.CheckpointHome;
 import shardproof.common.Json;
+import shardproof.common.StateHome;
 import tools.jackson.databind.JsonNode;
 
 /** How a command ended. */
 public record Result(int exitCode, String out, String err) {
+    private static final Pattern TEMPORARY_FOLDER = Pattern.compile("junit-?\\d+");
+
     /** Runs a shardproof command in this process. */
     public static Result run(Object... arguments) {
         var out = new StringWriter();
         var err = new StringWriter();
-        int exitCode = Main.run(new PrintWriter(out), new PrintWriter(err), strings(arguments));
+        int exitCode = Main.run(new PrintWriter(out), new PrintWriter(err), checkpoints(arguments), strings(arguments));
         return new Result(exitCode, out.toString(), err.toString());
+    }
+
+    /**
+     * Each temporary folder has an account of its own, since tests that copy one stored state would otherwise see each
+     * other's releases. That of the state counts, or else that of the first path.
+     */
+    public static CheckpointHome checkpoints(Object... arguments) {
+        List<String> all = List.of(strings(arguments));
+        return Stream.concat(all.stream().dropWhile(each -> !each.startsWith("--state")), all.stream())
+                .flatMap(each -> TEMPORARY_FOLDER.matcher(each).results())
+                .findFirst()
+                .map(folder -> new CheckpointHome(StateHome.folder("accounts").resolve(folder.group())))
+                .orElseGet(CheckpointHome::ofAccount);
     }
 
     public static Result of(ProcessBuilder builder) throws IOException, InterruptedException {

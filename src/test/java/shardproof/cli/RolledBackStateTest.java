@@ -17,10 +17,8 @@ import shardproof.api.Api;
 import shardproof.api.Request;
 import shardproof.cli.client.Connection;
 import shardproof.cli.client.JobSummary;
-import shardproof.cli.client.SavedCheckpoints;
 import shardproof.common.Backups;
 import shardproof.common.FileTrees;
-import shardproof.common.KnownBug;
 
 /** The backup and the first bundle lack the release of the last shard, which a verify would not bring to light. */
 class RolledBackStateTest {
@@ -82,7 +80,7 @@ class RolledBackStateTest {
 
         restore("latest.zip");
         site.onJob("audit").expect(0);
-        assertThat(auditBundle("latest.zip").err()).doesNotContain(OUTDATED);
+        auditBundle("latest.zip").expect(0);
     }
 
     @Test
@@ -158,12 +156,58 @@ class RolledBackStateTest {
     }
 
     @Test
-    @KnownBug("checkpoints guard only the path or the cluster from which they came")
-    void aBackupAtAnotherPathPassesNoAuditEither() {
+    void aBackupAtAnotherPathPassesNoAuditEither() throws IOException {
         Path backup = root.resolve("backup");
-        Result.run("verify", site.job(), "--state", backup);
+        FileTrees.deleteIfExists(site.state());
 
-        Result.run("audit", site.job(), "--state", backup).expect(3);
+        assertNothingPassesUntilTheLatestBundleIsIn(backup);
+    }
+
+    @Test
+    void norDoesAnOutdatedBundleThatIsRestoredThere() {
+        Path elsewhere = root.resolve("elsewhere");
+        run(elsewhere, "restore", "--bundle", root.resolve("first.zip"));
+
+        assertNothingPassesUntilTheLatestBundleIsIn(elsewhere);
+    }
+
+    @Test
+    void aTrialOnACopyLeavesTheOriginalAlone() throws IOException {
+        Path trial = root.resolve("trial");
+        Backups.copy(site.state(), trial);
+        Result.run("verify", site.job(), "--state", trial).expect(0);
+        Result.run("audit", site.job(), "--state", trial).expect(0);
+
+        assertThat(site.onJob("audit").expect(0).err()).doesNotContain(LACKS);
+        assertThat(site.onJob("status", "--json").expect(0).json().has("restored"))
+                .isFalse();
+    }
+
+    @Test
+    void anActInACopyCountsUntilTheOperatorCallsItATrial() throws IOException {
+        Path trial = root.resolve("trial");
+        Backups.copy(site.state(), trial);
+        Result.run("retire", site.job(), "--shards", 3, "--reason", "a trial", "--state", trial)
+                .expect(0);
+        Path checkpoint = checkpointOf(trial);
+
+        assertThat(site.onJob("audit").expect(3).err())
+                .contains("seen at " + trial.toRealPath(), "delete " + checkpoint);
+        Files.delete(checkpoint);
+
+        site.onJob("audit").expect(0);
+        assertThat(site.onJob("status", "--json").expect(0).json().has("restored"))
+                .isFalse();
+    }
+
+    @Test
+    void aJobThatWasHandedOverOwesItsFormerLedgerNothing() {
+        Path successor = root.resolve("successor");
+        run(successor, "restore", "--bundle", root.resolve("latest.zip"));
+        site.onJob("retire", "--shards", "0-3", "--reason", "handed over").expect(0);
+        site.onJob("forget").expect(0);
+
+        Result.run("audit", site.job(), "--state", successor).expect(0);
     }
 
     @Test
@@ -176,12 +220,12 @@ class RolledBackStateTest {
     }
 
     @Test
-    void theAuditOfAnOutdatedBundleSaysSo() {
+    void anOutdatedBundlePassesNoAudit() {
         site.onJob("verify", "--shards", "3", "--release").expect(0);
         site.onJob("audit").expect(0);
 
-        assertThat(auditBundle("first.zip").err()).contains(OUTDATED);
-        assertThat(auditBundle("latest.zip").err()).doesNotContain(OUTDATED);
+        assertThat(auditBundle("first.zip").expect(3).err()).contains("The bundle lacks");
+        auditBundle("latest.zip").expect(0);
     }
 
     @Test
@@ -195,8 +239,8 @@ class RolledBackStateTest {
                     return local.call(request);
                 }
             };
-            assertThat(JobSummary.all(
-                            new Connection(recording, () -> {}).guardedBy(SavedCheckpoints.ofState(site.state()))))
+            assertThat(JobSummary.all(new Connection(recording, () -> {})
+                            .guardedBy(Result.checkpoints(site.state()).ofState(site.state()))))
                     .hasSize(1);
         }
 
@@ -231,10 +275,25 @@ class RolledBackStateTest {
         site.onJob("verify", "--shards", "3", "--release").expect(3);
     }
 
+    private void assertNothingPassesUntilTheLatestBundleIsIn(Path state) {
+        assertThat(Result.run("verify", site.job(), "--state", state).expect(0).err())
+                .contains(LACKS);
+        assertThat(Result.run("audit", site.job(), "--state", state).expect(3).err())
+                .contains(LACKS, "restore the latest bundle");
+        Result.run("certificate", site.job(), "--shard", 3, "--state", state).expect(3);
+
+        run(state, "restore", "--bundle", root.resolve("latest.zip"));
+        Result.run("audit", site.job(), "--state", state).expect(0);
+    }
+
     private Path checkpoint() throws IOException {
+        return checkpointOf(site.state());
+    }
+
+    private static Path checkpointOf(Path state) throws IOException {
         try (Stream<Path> files =
-                Files.list(SavedCheckpoints.ofState(site.state()).folder())) {
-            return files.collect(MoreCollectors.onlyElement());
+                Files.list(Result.checkpoints(state).ofState(state).folder())) {
+            return files.filter(file -> !file.endsWith("place")).collect(MoreCollectors.onlyElement());
         }
     }
 
@@ -253,7 +312,6 @@ class RolledBackStateTest {
     }
 
     private Result auditBundle(String name) {
-        return Result.run("audit", "--bundle", root.resolve(name), "--passphrase-file", root.resolve("passphrase"))
-                .expect(0);
+        return Result.run("audit", "--bundle", root.resolve(name), "--passphrase-file", root.resolve("passphrase"));
     }
 }

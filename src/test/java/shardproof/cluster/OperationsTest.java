@@ -97,10 +97,11 @@ class OperationsTest {
         try (var controls = new FakeControls(temporary.resolve("credentials"));
                 var forwarded = new Cable(URI.create(controls.url(2)).getPort())) {
             var sample = new SampleJob();
-            var first = new Checkpoint("7f3a", 0, 0, List.of(), List.of(), "");
-            controls.answer = request -> request instanceof Request.Checkpoints(List<Checkpoint> seen)
-                    ? new Checkpoint.Compared(first, Collections.nCopies(seen.size(), SUPERSEDED), false)
-                    : sample.apply(request);
+            var first = new Checkpoint("7f3a", 0, 0, Checkpoint.Position.START, List.of(), List.of(), "");
+            controls.answer =
+                    request -> request instanceof Request.Checkpoints(List<Checkpoint> seen, List<Checkpoint> _)
+                            ? new Checkpoint.Compared(first, Collections.nCopies(seen.size(), SUPERSEDED), false)
+                            : sample.apply(request);
             controls.advertised = List.of();
             ProcessBuilder status = Result.process(
                     temporary, Path.of("shardproof").toAbsolutePath(), "status", job(), "--server", forwarded.url());

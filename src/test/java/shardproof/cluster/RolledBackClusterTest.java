@@ -86,7 +86,7 @@ class RolledBackClusterTest {
 
     @Test
     void commandsThatShareTheirCheckpointsThroughPausedLeadersSeeNoRollback() throws Exception {
-        var saved = new SavedCheckpoints(root.resolve("checkpoints"));
+        var saved = new SavedCheckpoints(root.resolve("checkpoints/cluster"), "the cluster");
         Job loaded = JobFile.load(job).job();
         var status = new Request.Status(loaded.name(), loaded, null, false);
         List<String> warnings = new CopyOnWriteArrayList<>();

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import shardproof.api.Checkpoint;
 import shardproof.api.Checkpoint.Comparison;
 import shardproof.api.Checkpoint.Standing;
-import shardproof.common.KnownBug;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.custody.Obligation;
 
@@ -40,7 +39,7 @@ class LineageTest {
         }
         test.apply(new Command.Recover("nothing was lost", STAMP));
 
-        Checkpoint.Compared compared = test.ledger.compare(seen);
+        Checkpoint.Compared compared = test.ledger.compare(seen, List.of());
 
         assertThat(compared.seen()).hasSize(39).containsOnly(SUPERSEDED);
         assertThat(compared.rolledBack()).isFalse();
@@ -80,7 +79,6 @@ class LineageTest {
     }
 
     @Test
-    @KnownBug("a lost verdict or void is missed once the ledger has as many entries as before")
     void soDoesOneAfterWhichOthersHaveWritten() {
         Runnable rollBack = backUp();
         test.decide("notes", 1, Verdict.MISMATCH);
@@ -89,6 +87,47 @@ class LineageTest {
         test.decide("notes", 2, Verdict.VERIFIED);
 
         assertCompares(seen, SUPERSEDED, true);
+    }
+
+    @Test
+    void soDoesOneOfAnyAge() {
+        Runnable rollBack = backUp();
+        test.decide("notes", 1, Verdict.MISMATCH);
+        Checkpoint seen = current();
+        rollBack.run();
+        for (int shard = 1; shard < 40; shard++) {
+            test.decide("notes", shard, Verdict.VERIFIED);
+        }
+
+        assertCompares(seen, SUPERSEDED, true);
+    }
+
+    @Test
+    void theTimelineKnowsEachPositionAcrossItsBlocks() {
+        List<Checkpoint.Position> seen = new ArrayList<>();
+        Timeline own = Timeline.EMPTY;
+        Timeline fork = Timeline.EMPTY;
+        for (int entry = 0; entry < 2100; entry++) {
+            seen.add(own.end());
+            own = own.extendedBy(new byte[] {1});
+            fork = fork.extendedBy(new byte[] {(byte) (entry == 1023 ? 2 : 1)});
+        }
+
+        assertThat(seen).allMatch(own::hasPassed);
+        assertThat(seen.stream().filter(fork::hasPassed)).isEqualTo(seen.subList(0, 1024));
+    }
+
+    @Test
+    void aCheckpointFromElsewhereShowsALossButNoRollback() {
+        Runnable rollBack = backUp();
+        release(1);
+        Checkpoint copy = current();
+        rollBack.run();
+
+        Checkpoint.Compared compared = test.ledger.compare(List.of(), List.of(copy.beyond(current())));
+
+        assertThat(compared.seen()).containsExactly(LACKS_NOTES);
+        assertThat(compared.rolledBack()).isFalse();
     }
 
     @Test
@@ -107,23 +146,36 @@ class LineageTest {
     @Test
     void onlyTheDeploymentsOwnCheckpointShowsARollback() {
         Checkpoint real = current();
-        var lost = List.of(new Checkpoint.Head("notes", real.heads().getFirst().root(), List.of("0".repeat(16))));
+        var lost =
+                List.of(new Checkpoint.Head("notes", real.heads().getFirst().root(), List.of("0".repeat(16)), false));
         var forged = new Comparison(Standing.FORGED, List.of(), List.of());
 
         assertCompares(
-                new Checkpoint("ours", real.entries() + 1, 0, real.heads(), List.of(), real.mac()), forged, false);
-        assertCompares(new Checkpoint("ours", real.entries(), 0, lost, List.of(), real.mac()), forged, false);
+                new Checkpoint(
+                        "ours", real.entries() + 1, 0, current().position(), real.heads(), List.of(), real.mac()),
+                forged,
+                false);
         assertCompares(
-                new Checkpoint("ours", real.entries(), 0, real.heads(), List.of("ben"), real.mac()), forged, false);
-        assertCompares(new Checkpoint("theirs", 1000, 0, lost, List.of(), real.mac()), LACKS_NOTES, false);
+                new Checkpoint("ours", real.entries(), 0, current().position(), lost, List.of(), real.mac()),
+                forged,
+                false);
+        assertCompares(
+                new Checkpoint(
+                        "ours", real.entries(), 0, current().position(), real.heads(), List.of("ben"), real.mac()),
+                forged,
+                false);
+        assertCompares(
+                new Checkpoint("theirs", 1000, 0, current().position(), lost, List.of(), real.mac()),
+                LACKS_NOTES,
+                false);
     }
 
     @Test
     void anotherDeploymentsJobOfTheSameNameIsNotMissed() {
-        var head = new Checkpoint.Head("notes", "0".repeat(16), List.of("0".repeat(16)));
+        var head = new Checkpoint.Head("notes", "0".repeat(16), List.of("0".repeat(16)), false);
 
         assertCompares(
-                new Checkpoint("theirs", 1000, 0, List.of(head), List.of("ben"), ""),
+                new Checkpoint("theirs", 1000, 0, current().position(), List.of(head), List.of("ben"), ""),
                 new Comparison(Standing.FOREIGN, List.of(), List.of()),
                 false);
     }
@@ -137,21 +189,21 @@ class LineageTest {
 
         assertThat(left.union(common)).isEqualTo(common.union(left)).isEqualTo(left);
         assertThat(both.heads()).hasSize(2);
-        assertThat(both.contains(right.head("notes"))).isTrue();
-        assertThat(left.contains(both.head("notes"))).isFalse();
+        assertThat(both.contains(right.head("notes", false))).isTrue();
+        assertThat(left.contains(both.head("notes", false))).isFalse();
         assertThat(both.extendedBy(Set.of("d")).heads())
                 .hasSize(1)
                 .isNotEqualTo(left.extendedBy(Set.of("d")).heads());
     }
 
     private void assertCompares(Checkpoint seen, Comparison expected, boolean rolledBack) {
-        Checkpoint.Compared compared = test.ledger.compare(List.of(seen));
+        Checkpoint.Compared compared = test.ledger.compare(List.of(seen), List.of());
         assertThat(compared.seen()).containsExactly(expected);
         assertThat(compared.rolledBack()).isEqualTo(rolledBack);
     }
 
     private Checkpoint current() {
-        return test.ledger.compare(List.of()).current();
+        return test.ledger.compare(List.of(), List.of()).current();
     }
 
     private void release(int shard) {

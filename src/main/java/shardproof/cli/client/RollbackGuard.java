@@ -1,13 +1,13 @@
 package shardproof.cli.client;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Api;
@@ -17,7 +17,7 @@ import shardproof.api.UnavailableException;
 
 /**
  * Keeps a command from passing a gate or an audit on a ledger that lacks an obligation, an act or a revocation which this
- * account has seen. It shows the ledger the saved checkpoints before the command's first request, and again after each
+ * account has seen, there or elsewhere. It shows the ledger the saved checkpoints before the command's first request, and again after each
  * reply that an operator may act on. The files are read before the ledger is, and the ledger's reads are linearizable, so
  * a sound one has all that they hold, whichever node leads.
  */
@@ -63,7 +63,12 @@ public final class RollbackGuard implements Api {
 
     private static boolean isActedOn(Request<?> request) {
         return switch (request) {
-            case Request.Check _, Request.Ending _, Request.Erase _, Request.Import _, Request.Export _ -> true;
+            case Request.Check _,
+                    Request.Forget _,
+                    Request.Ending _,
+                    Request.Erase _,
+                    Request.Import _,
+                    Request.Export _ -> true;
             // Without a job file it is a poll or a summary, of which one command may ask for thousands.
             case Request.Status status -> status.job() != null;
             default -> false;
@@ -72,12 +77,12 @@ public final class RollbackGuard implements Api {
 
     /** Returns whether the ledger has only now learnt of a rollback. */
     private synchronized boolean exchange(boolean afterChange) {
-        Map<Path, Checkpoint> seen = saved.read(this::discard);
+        Map<Path, Checkpoint> seen = SavedCheckpoints.read(saved.folder(), this::discard);
         if (unsaved != null) {
             seen.put(saved.fileOf(unsaved), unsaved);
         }
         List<Path> files = List.copyOf(seen.keySet());
-        Checkpoint.Compared compared = service.call(new Request.Checkpoints(List.copyOf(seen.values())));
+        Checkpoint.Compared compared = service.call(new Request.Checkpoints(List.copyOf(seen.values()), List.of()));
         Checkpoint current = compared.current();
         boolean kept = (unsaved == null && seen.containsValue(current)) || saved.save(current);
         if (compared.rolledBack()) {
@@ -88,7 +93,7 @@ public final class RollbackGuard implements Api {
             tell("Later commands cannot notice a rollback of this one, since " + saved.folder()
                     + " cannot be written. Set XDG_STATE_HOME to a folder that lasts.");
         }
-        Loss loss = new Loss();
+        var loss = new LostHistory();
         for (int i = 0; i < files.size(); i++) {
             Path file = files.get(i);
             Checkpoint.Comparison comparison = compared.seen().get(i);
@@ -103,14 +108,34 @@ public final class RollbackGuard implements Api {
                 case FOREIGN -> {}
             }
         }
-        if (!loss.files.isEmpty() && wantsPass) {
-            throw new UnavailableException("no gate or audit can pass. " + loss.advice());
+        if (!begun || wantsPass) {
+            addOtherPlaces(current, loss);
+        }
+        if (!loss.isEmpty() && wantsPass) {
+            throw new UnavailableException("no gate or audit can pass. " + loss.adviceForLedger());
         }
         unsaved = kept ? null : current;
-        if (!loss.files.isEmpty() && !begun) {
-            tell(loss.advice());
+        if (!loss.isEmpty() && !begun) {
+            tell(loss.adviceForLedger());
         }
         return compared.rolledBack();
+    }
+
+    /** Costs a request only if another place has had one of these jobs, and has not come just as far with it. */
+    private void addOtherPlaces(Checkpoint current, LostHistory loss) {
+        Map<Path, Checkpoint> others =
+                new LinkedHashMap<>(Maps.transformValues(saved.elsewhere(), seen -> seen.beyond(current)));
+        others.values()
+                .removeIf(seen -> seen.heads().isEmpty() && seen.revoked().isEmpty());
+        if (others.isEmpty()) {
+            return;
+        }
+        Checkpoint.Compared compared = service.call(new Request.Checkpoints(List.of(), List.copyOf(others.values())));
+        Streams.forEachPair(others.keySet().stream(), compared.seen().stream(), (file, comparison) -> {
+            if (comparison.standing() == Checkpoint.Standing.AHEAD) {
+                loss.addElsewhere(file, comparison);
+            }
+        });
     }
 
     private void discard(Path file) {
@@ -123,32 +148,6 @@ public final class RollbackGuard implements Api {
     private void tell(String warning) {
         if (warnings.add(warning)) {
             warn.accept(warning);
-        }
-    }
-
-    /** What the ledger lacks, and the files that show it. */
-    private static final class Loss {
-        final SortedSet<String> jobs = new TreeSet<>();
-        final SortedSet<String> revoked = new TreeSet<>();
-        final List<String> files = new ArrayList<>();
-
-        void add(Path file, Checkpoint.Comparison comparison) {
-            jobs.addAll(comparison.jobs());
-            revoked.addAll(comparison.revoked());
-            files.add(file.toString());
-        }
-
-        String advice() {
-            List<String> cures = new ArrayList<>();
-            if (!jobs.isEmpty()) {
-                cures.add("restore the latest bundle of " + String.join(" and of ", jobs));
-            }
-            if (!revoked.isEmpty()) {
-                cures.add("revoke " + String.join(" and ", revoked) + " again");
-            }
-            return "The ledger lacks obligations, acts or revocations that this account has seen, so "
-                    + String.join(", and ", cures) + ". If that cannot be done, delete " + String.join(" and ", files)
-                    + " to go on without them. No audit then covers the rows of a lost release.";
         }
     }
 }

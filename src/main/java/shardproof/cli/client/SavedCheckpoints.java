@@ -1,5 +1,6 @@
 package shardproof.cli.client;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -8,7 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -18,44 +19,38 @@ import shardproof.common.AtomicFiles;
 import shardproof.common.Json;
 import shardproof.common.PrivateFiles;
 import shardproof.common.Sha256;
-import shardproof.common.StateHome;
-import shardproof.control.custody.export.JobExport;
-import shardproof.ledger.HashChain;
 import tools.jackson.core.JacksonException;
 
 /**
  * The checkpoints that this account has had from one cluster or state folder. Each is a file that is named after its
  * content, and is removed only once a later one is on disk. So commands that run at once need no lock, and none can
  * replace a newer checkpoint with an older one.
+ *
+ * @param place names the cluster or the state folder in messages
  */
-public record SavedCheckpoints(Path folder) {
+public record SavedCheckpoints(Path folder, String place) {
     private static final Logger LOG = LoggerFactory.getLogger(SavedCheckpoints.class);
-    private static final String HOME = "checkpoints";
+    private static final String PLACE = "place";
 
-    public static SavedCheckpoints ofCluster(UUID cluster) {
-        return new SavedCheckpoints(StateHome.folder(HOME).resolve(cluster.toString()));
+    /** The state folder or the cluster from which a checkpoint's file came. */
+    static String placeOf(Path file) {
+        try {
+            return Files.readString(file.resolveSibling(PLACE));
+        } catch (IOException e) {
+            LOG.debug("The place of {} is unknown", file, e);
+            return "another place";
+        }
     }
 
-    /** A copy of a state is another ledger, whose growth says nothing against the original. So each path has its own. */
-    public static SavedCheckpoints ofState(Path state) throws IOException {
-        return new SavedCheckpoints(
-                StateHome.folder(HOME).resolve(Sha256.hex(state.toFile().getCanonicalPath())));
-    }
-
-    /** Whether this account has seen an obligation or an act of the bundle's job, in any ledger, that the bundle lacks. */
-    public static boolean areAheadOf(JobExport bundle) {
-        HashChain chain = bundle.chain();
-        String deployment = bundle.deployment();
-        return list(StateHome.folder(HOME)).stream()
-                .flatMap(folder -> new SavedCheckpoints(folder).read(_ -> {}).values().stream())
-                .anyMatch(seen -> seen.heads().stream()
-                        .filter(head -> head.job().equals(bundle.job().name()))
-                        .anyMatch(head ->
-                                chain.isOfSameJob(head, seen.deployment(), deployment) && !chain.contains(head)));
+    /** The account's other checkpoints, by their files. */
+    Map<Path, Checkpoint> elsewhere() {
+        return Maps.filterKeys(
+                new CheckpointHome(Objects.requireNonNull(folder.getParent())).read(),
+                file -> !file.startsWith(folder));
     }
 
     /** By their files. Any that are {@code damaged} are reported instead. */
-    Map<Path, Checkpoint> read(Consumer<Path> damaged) {
+    static Map<Path, Checkpoint> read(Path folder, Consumer<Path> damaged) {
         Map<Path, Checkpoint> all = new LinkedHashMap<>();
         List<Path> unreadable = new ArrayList<>();
         for (Path file : list(folder)) {
@@ -71,7 +66,7 @@ public record SavedCheckpoints(Path folder) {
             } catch (IOException | JacksonException e) {
                 if (e instanceof NoSuchFileException && !Files.isSymbolicLink(file)) {
                     // Another command has replaced it, perhaps with one that the listing did not show.
-                    return read(damaged);
+                    return read(folder, damaged);
                 }
                 LOG.debug("{} is no checkpoint", file, e);
                 unreadable.add(file);
@@ -93,6 +88,9 @@ public record SavedCheckpoints(Path folder) {
         }
         try {
             Files.createDirectories(folder);
+            if (!Files.exists(folder.resolve(PLACE))) {
+                Files.writeString(folder.resolve(PLACE), place);
+            }
             AtomicFiles.replace(
                     fileOf(checkpoint), draft -> PrivateFiles.sync(Files.write(draft, Json.bytes(checkpoint))));
             PrivateFiles.sync(folder);
@@ -111,7 +109,7 @@ public record SavedCheckpoints(Path folder) {
         }
     }
 
-    private static List<Path> list(Path folder) {
+    static List<Path> list(Path folder) {
         try (Stream<Path> files = Files.list(folder)) {
             return files.sorted().toList();
         } catch (IOException e) {
