@@ -53,6 +53,7 @@ import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
  */
 final class S3Router {
     private static final int CONNECTIONS_PER_STORE = 256;
+    private static final String WORK_BUCKET = "/scale-work";
     private static final int COPY_BYTES = 128 << 10;
     private static final Set<String> NOT_FORWARDED =
             Set.of("connection", "content-length", "transfer-encoding", "expect", "date");
@@ -109,10 +110,13 @@ final class S3Router {
     }
 
     private void serve(HttpExchange exchange) throws IOException {
+        String query = exchange.getRequestURI().getRawQuery();
+        boolean lists = query != null && query.contains("list-type=2");
+        long beganMillis = System.currentTimeMillis();
+        long beganNanos = System.nanoTime();
         try (exchange) {
             try {
-                String query = exchange.getRequestURI().getRawQuery();
-                if (query != null && query.contains("list-type=2")) {
+                if (lists) {
                     list(exchange);
                 } else {
                     forward(exchange);
@@ -122,6 +126,10 @@ final class S3Router {
                 // This throws if the answer has begun, which drops the connection.
                 exchange.sendResponseHeaders(503, -1);
             }
+        }
+        if (exchange.getRequestURI().getPath().startsWith(WORK_BUCKET)) {
+            System.out.println("request " + (lists ? "LIST" : exchange.getRequestMethod()) + " " + beganMillis + " "
+                    + (System.nanoTime() - beganNanos) / 1000);
         }
     }
 

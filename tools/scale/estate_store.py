@@ -62,6 +62,15 @@ class Handler(BaseHTTPRequestHandler):
             super().handle()
 
     def do_GET(self) -> None:
+        began = time.time()
+        self._answer()
+        method = "LIST" if "list-type=" in self.path else self.command
+        # One write, so that the processes' lines do not mix.
+        os.write(1, f"request {method} {began * 1e3:.0f} {(time.time() - began) * 1e6:.0f}\n".encode())
+
+    do_HEAD = do_GET
+
+    def _answer(self) -> None:
         time.sleep(DELAY_SECONDS)
         self.server.estate.repaired = REPAIRED.exists()
         url = urlsplit(self.path)
@@ -78,8 +87,6 @@ class Handler(BaseHTTPRequestHandler):
             self._fail(503, "SlowDown")
         else:
             self._read(key)
-
-    do_HEAD = do_GET
 
     def _read(self, key: str) -> None:
         estate = self.server.estate

@@ -18,6 +18,8 @@ CONTROL_OFFSET = 9
 ESTATE_OFFSET = 11
 PORTS_PER_MACHINE = 12
 TRUST_PASSWORD = "public"
+PROGRAMS = ("worker", "control", "router", "store", "estate")
+LOG_TASKS = "-Dorg.slf4j.simpleLogger.log.shardproof.worker.Worker=debug"
 
 
 class RunError(Exception):
@@ -149,7 +151,7 @@ class Machine:
         cores = sorted(os.sched_getaffinity(0))[: self.slots]
         # The worker inherits this.
         os.sched_setaffinity(0, cores)
-        self._start_node("worker", self.secrets / "worker", ["--server", ",".join(self.servers)], "")
+        self._start_node("worker", self.secrets / "worker", ["--server", ",".join(self.servers)], LOG_TASKS)
 
     def stop(self, program: str, how: signal.Signals = signal.SIGTERM) -> None:
         if pid := self._pid(program):
@@ -166,9 +168,9 @@ class Machine:
         peak_kb = Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]
         return sum(int(user) + int(system) for user, system in ticks) / os.sysconf("SC_CLK_TCK"), 1024 * int(peak_kb)
 
-    def _start_node(self, role: str, credential: Path, options: list[str], heap_flag: str) -> None:
+    def _start_node(self, role: str, credential: Path, options: list[str], own_flags: str) -> None:
         node = [self.launcher, "node", role, "--dir", str(self.folder / role), "--credential", str(credential)]
-        flags = f"{heap_flag} {self.environment()['SHARDPROOF_JAVA_OPTS']}"
+        flags = f"{own_flags} {self.environment()['SHARDPROOF_JAVA_OPTS']}"
         self._start(role, node + options, {"SHARDPROOF_JAVA_OPTS": flags})
 
     def _start(self, program: str, command: list[str], variables: dict[str, str]) -> None:

@@ -25,13 +25,24 @@ class Sample:
     verified: int
     leader_heap_bytes: float
     scanned_bytes: int
+    answer_seconds: float
 
 
 @dataclass(frozen=True)
 class Observation:
+    began_at: float
     seconds: float
     status: Any
     samples: list[Sample]
+
+    def summary(self) -> Any:
+        return {
+            "began": self.began_at,
+            "seconds": self.seconds,
+            "rows": sum(shard["sourceRows"] for shard in self.status["shards"]),
+            "counters": self.status["counters"],
+            "status": [[round(each.seconds, 2), each.phase, round(each.answer_seconds, 4)] for each in self.samples],
+        }
 
     def phases(self) -> list[tuple[str, float, float]]:
         """Each phase in turn, with its length and the longest time for which the progress shown stood still."""
@@ -84,13 +95,15 @@ class Observer:
         samples: list[Sample] = []
         shown = None
         timeline = job.with_suffix(".progress.jsonl").open("w", buffering=1)
-        started = time.monotonic()
+        began_at, started = time.time(), time.monotonic()
         with answer.open("w") as out, job.with_suffix(".log").open("w") as log:
             command = [machine.launcher, "verify", str(job), "--server", ",".join(machine.servers), "--json"]
             process = subprocess.Popen(command, env=machine.environment(), stdout=out, stderr=log)
         while process.poll() is None:
+            asked = time.monotonic()
             replies = (self._ask(each + "/v1/status", {"name": name, "offenders": False}) for each in machine.servers)
             status = json.loads(next(filter(None, replies), "{}"))
+            answered = time.monotonic()
             if progress := status.get("progress"):
                 on_progress(progress)
                 # The rate and the estimate change by themselves.
@@ -98,9 +111,7 @@ class Observer:
                 verified = sum(shard["verdict"] == "VERIFIED" for shard in status["shards"])
                 heap = self.leader_metrics().get("heap_used_bytes", 0)
                 samples.append(
-                    Sample(
-                        time.monotonic() - started, progress["phase"], now != shown, verified, heap, progress["bytes"]
-                    )
+                    Sample(answered - started, progress["phase"], now != shown, verified, heap, progress["bytes"], answered - asked)
                 )
                 timeline.write(json.dumps({"seconds": round(samples[-1].seconds, 2), "heap": heap, **now}) + "\n")
                 shown = now
@@ -109,7 +120,7 @@ class Observer:
         timeline.close()
         if process.returncode not in (0, 1):
             raise RunError(f"verify exited with {process.returncode}; see {job.with_suffix('.log')} and {answer}")
-        return Observation(seconds, json.loads(answer.read_text()), samples)
+        return Observation(began_at, seconds, json.loads(answer.read_text()), samples)
 
     def _ask(self, url: str, body: Any = None) -> str | None:
         request = urllib.request.Request(url, body and json.dumps(body).encode(), {"Content-Type": "application/json"})

@@ -26,11 +26,11 @@ from bucket import NAME, WORK, Bucket, Figures, Meetings, until
 from deletion import certify_and_release
 from estate import Estate
 from halfway import HalfwayFaults
-from machine import TOOLS, Machine, RunError, busy_share, core_ticks
+from machine import PROGRAMS, TOOLS, Machine, RunError, busy_share, core_ticks
 from observer import Observation, Observer, wrong_shards
+from timeline import Timeline
 
 ROOT = TOOLS.parent.parent
-PROGRAMS = ("worker", "control", "router", "store", "estate")
 DOWNLOADS_IN_FLIGHT = 48
 GENERATE_ATTEMPTS = 3
 
@@ -192,6 +192,7 @@ class Run:
         self.meetings.meet("placed")
         if machine.conducts:
             until("the workers", lambda: observer.leader_metrics().get("workers") == len(self.active) or None, 300)
+        timeline = Timeline(machine)
         self.meetings.meet("ready")
 
         before = {program: machine.usage(program)[0] for program in PROGRAMS}
@@ -213,6 +214,7 @@ class Run:
         if faults:
             faults.join()
         self.meetings.meet("verified")
+        timeline.save(machine.folder / f"{self.meetings.run}.timeline.gz", observation and observation.summary())
 
         figures: Figures = {"busy": busy_share(ticks_before, core_ticks())} | (faults.figures() if faults else {})
         if faults and "worker" in faults.last_usage:

@@ -268,10 +268,12 @@ public final class Worker implements AutoCloseable {
             report = new Report(assignment.id(), assignment.job(), assignment.revision(), stalled, 0, 0, 0);
         }
         LOG.debug(
-                "Task {} began at {} and took {} ms",
+                "Task {} {} began at {}, took {} ms and read {} bytes",
                 assignment.task().getClass().getSimpleName(),
+                assignment.id(),
                 beganMillis,
-                System.currentTimeMillis() - beganMillis);
+                System.currentTimeMillis() - beganMillis,
+                report.bytesRead());
         if (!closing) {
             reports.add(report);
         }

@@ -40,6 +40,13 @@ class ScaleRunTest {
         String options = "--run tiny --rows 20000 --workspaces 1500 --shards 4 -- --narrow";
         assertThat(runOnBoth(options))
                 .contains("2 workers", "2 of 4 shards VERIFIED", "exactly the generator's answer");
+
+        Result report = Result.of(Result.process(
+                CHECKOUT,
+                "scripts/scale-report",
+                folder.resolve(FIRST + "/tiny.timeline.gz"),
+                folder.resolve(SECOND + "/tiny.timeline.gz")));
+        assertThat(report.expect(0).out()).contains("on 2 workers", "| Scan |", "| Read again |", "| PUT, work store |");
     }
 
     @Test

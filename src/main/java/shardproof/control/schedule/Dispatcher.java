@@ -219,8 +219,9 @@ final class Dispatcher {
     }
 
     private boolean grantNext(KnownWorker worker, Predicate<OpenTask> wanted) {
-        OpenTask task = queue.next(wanted.and(
-                first -> faults.mayRun(worker, first) && !first.avoids(worker) && !isLeftToOthers(worker, first)));
+        OpenTask task = queue.next(
+                each -> each.avoids(worker) || !each.choice.permits(worker),
+                wanted.and(first -> faults.mayRun(worker, first) && !isLeftToOthers(worker, first)));
         if (task != null) {
             queue.remove(task);
             worker.grant(task, ticks.getAsLong());

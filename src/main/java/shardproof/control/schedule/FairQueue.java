@@ -73,14 +73,14 @@ final class FairQueue {
     }
 
     /**
-     * The next task among those jobs whose first task is {@code eligible}. Tasks that avoid some workers are
-     * passed over. It stays in the queue.
+     * The next task among those jobs whose first task is {@code eligible}. It stays in the queue. Only tasks that are
+     * {@code forOthers} are passed over, since every poll asks, and the queue may hold a whole side's tasks.
      */
     @Nullable
-    OpenTask next(Predicate<OpenTask> eligible) {
+    OpenTask next(Predicate<OpenTask> forOthers, Predicate<OpenTask> eligible) {
         return waitingByJob.values().stream()
                 .flatMap(tasks -> tasks.stream()
-                        .filter(task -> task.avoided.isEmpty() || eligible.test(task))
+                        .dropWhile(forOthers)
                         .findFirst()
                         .filter(eligible)
                         .stream())
