@@ -111,7 +111,15 @@ class Observer:
                 verified = sum(shard["verdict"] == "VERIFIED" for shard in status["shards"])
                 heap = self.leader_metrics().get("heap_used_bytes", 0)
                 samples.append(
-                    Sample(answered - started, progress["phase"], now != shown, verified, heap, progress["bytes"], answered - asked)
+                    Sample(
+                        answered - started,
+                        progress["phase"],
+                        now != shown,
+                        verified,
+                        heap,
+                        progress["bytes"],
+                        answered - asked,
+                    )
                 )
                 timeline.write(json.dumps({"seconds": round(samples[-1].seconds, 2), "heap": heap, **now}) + "\n")
                 shown = now

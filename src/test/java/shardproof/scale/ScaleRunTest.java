@@ -46,7 +46,8 @@ class ScaleRunTest {
                 "scripts/scale-report",
                 folder.resolve(FIRST + "/tiny.timeline.gz"),
                 folder.resolve(SECOND + "/tiny.timeline.gz")));
-        assertThat(report.expect(0).out()).contains("on 2 workers", "| Scan |", "| Read again |", "| PUT, work store |");
+        assertThat(report.expect(0).out())
+                .contains("on 2 workers", "| Scan |", "| Read again |", "| PUT, work store |");
     }
 
     @Test

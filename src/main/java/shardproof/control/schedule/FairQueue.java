@@ -79,11 +79,7 @@ final class FairQueue {
     @Nullable
     OpenTask next(Predicate<OpenTask> forOthers, Predicate<OpenTask> eligible) {
         return waitingByJob.values().stream()
-                .flatMap(tasks -> tasks.stream()
-                        .dropWhile(forOthers)
-                        .findFirst()
-                        .filter(eligible)
-                        .stream())
+                .flatMap(tasks -> tasks.stream().dropWhile(forOthers).findFirst().filter(eligible).stream())
                 .min(byClaim)
                 .orElse(null);
     }
