@@ -87,6 +87,8 @@ class Timeline:
 
 
 def _processor() -> str:
-    facts = dict(re.findall(r"^(cpu family|model name|flags)\s*: (.*)$", Path("/proc/cpuinfo").read_text(), re.M))
+    facts = dict(
+        re.findall(r"^(cpu family|model name|flags)\s*: (.*)$", Path("/proc/cpuinfo").read_text(), re.MULTILINE)
+    )
     vectors = "with" if "avx512f" in facts.get("flags", "") else "without"
     return f"{facts.get('model name')}, family {facts.get('cpu family')}, {vectors} AVX-512"
