@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.ReadWarning;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.Verdict;
 
@@ -94,6 +95,14 @@ public record Advice(
                 "An archive file could not be read again",
                 "Delete nothing until verify has read the archive again.",
                 shard -> inDoubt && shard.verdict() == Verdict.VERIFIED));
+        shards.stream()
+                .flatMap(shard -> warningsOf(shard).stream())
+                .distinct()
+                .forEach(warning -> rules.add(new Rule(
+                        Level.WARNING,
+                        warning.headline(),
+                        warning.action(),
+                        shard -> warningsOf(shard).contains(warning))));
         rules.add(new Rule(Level.NOTE, "Released", "Delete only the source files that release prints.", passes));
         rules.add(new Rule(Level.NOTE, "Not cleared", "Delete nothing until release has passed.", passes.negate()));
         List<Advice> all = new ArrayList<>();
@@ -142,6 +151,10 @@ public record Advice(
     /** A voided list counts for nothing, since what voided it may have made a repair by it unsafe. */
     private static List<Offender> listedKeys(ShardStatus shard) {
         return shard.verdict() == Verdict.MISMATCH && shard.offenders() != null ? shard.offenders() : List.of();
+    }
+
+    private static List<ReadWarning> warningsOf(ShardStatus shard) {
+        return Objects.requireNonNullElse(shard.warnings(), List.of());
     }
 
     private static boolean differsSinceRelease(ShardStatus shard) {

@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import shardproof.certificate.StatedTopUp;
 import shardproof.common.Code;
+import shardproof.common.ReadWarning;
 import shardproof.common.Refusal;
 import shardproof.job.Job;
 import shardproof.job.Locations;
@@ -37,6 +38,7 @@ import shardproof.reconcile.Verdict;
  * @param damaged only in an audit: the first tenants that differ from the closest tally
  * @param sourceRowsOutside under a range, the source's rows that lie outside it
  * @param sourceRowsNull those of them with NULL in the range's column, which no range covers
+ * @param warnings under VERIFIED, what its certificate says that some engines may misread; null if nothing
  */
 public record ShardStatus(
         int shard,
@@ -66,7 +68,8 @@ public record ShardStatus(
         @Nullable Long sourceRowsOutside,
         @Nullable Long sourceRowsNull,
         @Nullable Map<String, Long> listedByColumn,
-        @Nullable List<Alarm> alarms) {
+        @Nullable List<Alarm> alarms,
+        @Nullable List<ReadWarning> warnings) {
 
     public ShardStatus {
         obligations = List.copyOf(Objects.requireNonNullElse(obligations, List.of()));
@@ -139,7 +142,8 @@ public record ShardStatus(
                 null,
                 null,
                 listedByColumn,
-                alarms);
+                alarms,
+                found == Verdict.VERIFIED ? warnings : null);
     }
 
     /** This shard with no more of its verdict than its name. */
@@ -172,7 +176,8 @@ public record ShardStatus(
                 null,
                 null,
                 null,
-                alarms);
+                alarms,
+                null);
     }
 
     public ShardStatus refused(Refusal refusal) {
@@ -227,6 +232,7 @@ public record ShardStatus(
                 sourceRowsOutside,
                 sourceRowsNull,
                 listedByColumn,
-                alarms);
+                alarms,
+                warnings);
     }
 }

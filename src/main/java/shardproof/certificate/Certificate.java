@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Json;
+import shardproof.common.ReadWarning;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -34,6 +36,9 @@ public record Certificate(
         String digestCommitment,
         String verifiedAt,
         ObjectNode terms) {
+    /** The key of the terms under which the engines' weaknesses stand. They change no claim, so they need no new type. */
+    public static final String WARNINGS = "warnings";
+
     private static final Statement<Certificate> STATEMENT = new Statement<>("certificate", Certificate.class);
 
     public Certificate {
@@ -47,6 +52,19 @@ public record Certificate(
 
     public static Certificate parse(String statement) throws BadEvidenceException {
         return STATEMENT.read(statement);
+    }
+
+    /** The warnings in a statement of this deployment's own. Every status asks this of every shard, so few are parsed. */
+    public static List<ReadWarning> warningsIn(String statement) {
+        return statement.contains('"' + WARNINGS + '"')
+                ? Json.MAPPER
+                        .readTree(statement)
+                        .path("predicate")
+                        .path(WARNINGS)
+                        .valueStream()
+                        .map(each -> Json.MAPPER.treeToValue(each, ReadWarning.class))
+                        .toList()
+                : List.of();
     }
 
     /** Whether the source is a database's table, and no export of it. */
@@ -102,6 +120,9 @@ public record Certificate(
                 + (condition == null ? "" : " This claims nothing about other rows, a copy of a compared key included.")
                 + (terms.has("erased") ? " Rows that an operator has erased are excepted." : "") + describeGivenUp()
                 + describeSource()
+                + (terms.has(WARNINGS)
+                        ? " Some engines may misread the archive, as `warnings` says. " + ReadWarning.ADVICE
+                        : "")
                 + " Only `shardproof check` tells whether it still holds.";
     }
 }

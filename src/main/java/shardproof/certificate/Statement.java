@@ -27,7 +27,8 @@ final class Statement<T> {
             "sourceAt",
             "archiveAt",
             "archiveSnapshot",
-            "erased");
+            "erased",
+            Certificate.WARNINGS);
 
     private final String noun;
     private final Class<T> predicateClass;

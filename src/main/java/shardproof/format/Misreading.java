@@ -1,18 +1,31 @@
 package shardproof.format;
 
 import static shardproof.job.QueryEngine.DELTA_RS;
+import static shardproof.job.QueryEngine.DUCKDB;
+import static shardproof.job.QueryEngine.PANDAS;
+import static shardproof.job.QueryEngine.POLARS;
+import static shardproof.job.QueryEngine.PYARROW;
 import static shardproof.job.QueryEngine.PYICEBERG;
 import static shardproof.job.QueryEngine.SPARK;
 
+import com.google.common.base.CaseFormat;
 import com.google.common.base.Joiner;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
+import shardproof.common.ReadWarning;
+import shardproof.job.Assumption;
 import shardproof.job.QueryEngine;
 
-/** A reason for which some engines do not get an archive's rows. journal/what-engines-read.md has the trials behind each. */
+/**
+ * A reason for which some engines do not get an archive's rows. {@link Flaw#weigh} decides whether it refuses a file or only
+ * warns. journal/what-engines-read.md and journal/ordinary-files.md have the trials behind each.
+ */
 public enum Misreading {
     STORED_FORM("it is stored as %s", Cure.LOAD, SPARK, DELTA_RS, PYICEBERG),
     OTHER_CASE("the file spells it %s", Cure.LOAD, DELTA_RS),
@@ -20,11 +33,18 @@ public enum Misreading {
             "it holds an INT96 timestamp outside the years 1678 to 2261",
             "Have Spark rewrite the file with spark.sql.parquet.outputTimestampType=TIMESTAMP_MICROS",
             DELTA_RS,
-            PYICEBERG),
+            PYICEBERG,
+            PYARROW,
+            PANDAS,
+            POLARS),
     LEGACY_CALENDAR(
             "it holds an old day in the legacy calendar",
             "Have Spark rewrite the file without its LEGACY rebase modes",
-            DELTA_RS),
+            DELTA_RS,
+            PYARROW,
+            PANDAS,
+            POLARS,
+            DUCKDB),
     SKIPPED_DAY("it holds one of the ten days that October 1582 skipped", Cure.TEXT, SPARK),
     SIGNED_UUID(
             "its bounds leave out a row if UUIDs are ordered as signed numbers",
@@ -35,7 +55,8 @@ public enum Misreading {
             "it holds NaN, which lies above its greatest value",
             "Have Spark rewrite the file, or write it without statistics for this column (in a Delta table, first leave it out of the property delta.dataSkippingStatsColumns)",
             SPARK,
-            DELTA_RS),
+            DELTA_RS,
+            DUCKDB),
     BOUND_IS_NO_NUMBER("the log gives null or NaN as its bound", Cure.NO_BOUNDS, DELTA_RS),
     FAR_BOUND(
             "the log gives it a bound outside the years 1 to 9999, or from before its writer's zone had standard time",
@@ -114,7 +135,39 @@ public enum Misreading {
             DELTA_RS),
     NEGATIVE_PARTITION("its partition value is a negative decimal", Cure.REPARTITION, DELTA_RS),
     DOUBLE_PARTITION("its partition value is a double that no float equals", Cure.REPARTITION, PYICEBERG),
-    FIXED_PARTITION("its partition value is of the type fixed", Cure.REPARTITION, SPARK);
+    FIXED_PARTITION("its partition value is of the type fixed", Cure.REPARTITION, SPARK),
+    END_OF_DAY("it holds the time 24:00:00", Cure.TEXT, PYICEBERG, PYARROW, PANDAS, POLARS),
+    GUESSED_FOLDER(
+            "only a folder holds its text, which changes if its type is guessed, as 007 does to 7",
+            "Give all readers its type by a catalog or a schema, and then write `assume: [" + Assumption.TYPED_FOLDERS
+                    + "]` under archive",
+            SPARK,
+            PYARROW,
+            PANDAS,
+            POLARS,
+            DUCKDB),
+    COLON_IN_NAME("a local file has a colon in its name", "Rename it", SPARK),
+    TYPE_THAT_SPARK_LACKS(
+            "it is stored as a timestamp in nanoseconds, a time, a UUID, an INTERVAL or a float of 16 bits",
+            "Store it in another type, such as text",
+            SPARK),
+    WIDE_DECIMAL("it is stored as a decimal of over 38 digits", Cure.TEXT, SPARK, POLARS, DUCKDB),
+    TYPE_THAT_PANDAS_LACKS(
+            "a footer's pandas key names a type that pandas cannot parse",
+            "Convert such a column to `object` before pandas writes it",
+            PANDAS);
+
+    /** A full read gets every value despite these, and so does a compaction. */
+    private static final Set<Misreading> OF_FILTERS = EnumSet.of(
+            SKIPPED_DAY,
+            SIGNED_UUID,
+            BOUNDED_NAN,
+            BOUND_IS_NO_NUMBER,
+            REUSED_NAME,
+            NARROW_BOUNDS,
+            MISSING_BOUNDS,
+            NARROW_SUMMARY,
+            DOUBLE_PARTITION);
 
     private static final class Cure {
         static final String LOAD =
@@ -138,6 +191,30 @@ public enum Misreading {
 
     public boolean misleads(List<QueryEngine> readers) {
         return !Collections.disjoint(engines, readers);
+    }
+
+    /** False if only an engine's filters are misled. */
+    public boolean spoilsFullReads() {
+        return !OF_FILTERS.contains(this);
+    }
+
+    /** The warning about some columns, or about whole files if there are none. */
+    ReadWarning warning(List<QueryEngine> readers, List<String> columns) {
+        List<String> misled = readers.stream()
+                .filter(engines::contains)
+                .map(QueryEngine::toString)
+                .toList();
+        String where = columns.isEmpty()
+                ? ""
+                : (columns.size() == 1 ? "column " : "columns ")
+                        + String.join(", ", Lists.transform(columns, FileFault::quote)) + ": ";
+        String effect = spoilsFullReads() ? "%s may change values or fail" : "filters of %s may miss rows or fail";
+        return new ReadWarning(
+                CaseFormat.UPPER_UNDERSCORE.to(CaseFormat.LOWER_HYPHEN, name()),
+                columns,
+                misled,
+                where + cause + ", so " + effect.formatted(String.join(" or ", misled)),
+                cure);
     }
 
     /**

@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import shardproof.row.Column;
@@ -108,8 +109,13 @@ public interface RowReader extends AutoCloseable {
      * @param rows the rows of the chosen row groups
      * @param deferredFault a fault that did not keep any row from being handed over, so that an audit can compare them.
      *     With the code {@code READ_BACK} it concerns only those rows; any other is a fault like one that is thrown.
+     * @param warnings what misleads some engine, but refuses nothing
      */
-    record Result(long rows, @Nullable FileFault deferredFault) {}
+    record Result(long rows, @Nullable FileFault deferredFault, Set<Flaw> warnings) {
+        public Result(long rows, @Nullable FileFault deferredFault) {
+            this(rows, deferredFault, Set.of());
+        }
+    }
 
     List<Column> columns();
 

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.row.Column;
-import shardproof.store.Stores;
 
 /** Reads the folders {@code name=value} of one side's paths, from which query engines take a column. */
 final class FolderValues {
@@ -57,10 +56,6 @@ final class FolderValues {
                     "a name in its path ends in " + Layout.COPYING
                             + ", which marks an unfinished copy, so Spark skips it."
                             + " Rename it, or name it under skip if it is no part of the table");
-        }
-        if (fault == null && !Stores.isRemote(path) && path.indexOf(':', path.lastIndexOf('/')) >= 0) {
-            fault = new Refusal(
-                    Code.READ_BACK, "its name has a colon, so Spark cannot open it in a local folder. Rename it");
         }
         for (NamedFolder folder : NamedFolder.in(path)) {
             Column column = column(folder.name());

@@ -10,7 +10,14 @@ import shardproof.common.BadInputException;
 public enum QueryEngine {
     SPARK("spark"),
     DELTA_RS("delta-rs"),
-    PYICEBERG("pyiceberg");
+    PYICEBERG("pyiceberg"),
+    PYARROW("pyarrow"),
+    PANDAS("pandas"),
+    POLARS("polars"),
+    DUCKDB("duckdb");
+
+    /** Those that read plain folders. */
+    public static final List<QueryEngine> OF_FOLDERS = List.of(SPARK, PYARROW, PANDAS, POLARS, DUCKDB);
 
     private final String text;
 
@@ -29,7 +36,7 @@ public enum QueryEngine {
     /** Throws a {@code BadInputException} unless an archive can do without these engines. */
     static void checkNotReadBy(List<QueryEngine> ruledOut, @Nullable TableSettings table) {
         if (table == null) {
-            JobRules.require(List.of(SPARK).containsAll(ruledOut), "without a format, notReadBy takes only %s", SPARK);
+            JobRules.require(OF_FOLDERS.containsAll(ruledOut), "without a format, notReadBy takes only %s", OF_FOLDERS);
         } else {
             List<QueryEngine> all = table.format().engines();
             JobRules.require(

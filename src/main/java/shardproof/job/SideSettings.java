@@ -106,6 +106,12 @@ public record SideSettings(
         return engines.stream().filter(engine -> !notReadBy.contains(engine)).toList();
     }
 
+    /** The engines that may read this archive. */
+    public List<QueryEngine> readers() {
+        return readersAmong(
+                table == null ? QueryEngine.OF_FOLDERS : table.format().engines());
+    }
+
     /** Only the settings that say how engines read the archive. */
     public SideSettings ofEngines() {
         return NONE.withTable(table).withNotReadBy(notReadBy);

@@ -1,14 +1,19 @@
 package shardproof.reconcile;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
 import shardproof.common.Refusal;
+import shardproof.format.Flaw;
+import shardproof.format.Misreading;
 import shardproof.scan.Extent;
 import shardproof.workstore.Block;
 import shardproof.workstore.Scratch;
@@ -23,6 +28,7 @@ import shardproof.workstore.Scratch;
  * @param keySums a word for each of those shards: what the file has added to its {@link Summary#keySum}
  * @param misplaced the first of its misplaced keys
  * @param deferredFault a fault that kept no row from being compared
+ * @param warnings what misleads some engine, but refuses nothing
  */
 public record FileRecord(
         int serial,
@@ -33,7 +39,8 @@ public record FileRecord(
         BlockChecksums checksums,
         List<MisplacedKey> misplaced,
         @Nullable Refusal deferredFault,
-        LeftOutRows leftOut) {
+        LeftOutRows leftOut,
+        List<Flaw> warnings) {
     /** The id of the block, which lies before those of the shards. */
     static final int BLOCK = -1;
 
@@ -47,7 +54,8 @@ public record FileRecord(
                 BlockChecksums.NONE,
                 List.of(),
                 null,
-                LeftOutRows.NONE);
+                LeftOutRows.NONE,
+                List.of());
     }
 
     /** For a sound file all of whose rows lie outside the job's range. */
@@ -61,11 +69,27 @@ public record FileRecord(
                 checksums,
                 List.of(),
                 null,
-                new LeftOutRows(extent, 0, List.of()));
+                new LeftOutRows(extent, 0, List.of()),
+                List.of());
     }
 
     public FileRecord with(LeftOutRows other) {
-        return new FileRecord(serial, sound, shards, keySums, cells, checksums, misplaced, deferredFault, other);
+        return new FileRecord(
+                serial, sound, shards, keySums, cells, checksums, misplaced, deferredFault, other, warnings);
+    }
+
+    public FileRecord withWarnings(Collection<Flaw> flaws) {
+        return new FileRecord(
+                serial,
+                sound,
+                shards,
+                keySums,
+                cells,
+                checksums,
+                misplaced,
+                deferredFault,
+                leftOut,
+                List.copyOf(flaws));
     }
 
     boolean holdsItsDigests() {
@@ -84,6 +108,10 @@ public record FileRecord(
             writeList(file.misplaced, out, key -> key.write(out));
             out.sized(ByteBuffer.wrap(file.deferredFault == null ? new byte[0] : Json.bytes(file.deferredFault)));
             file.leftOut.write(out);
+            writeList(
+                    file.warnings,
+                    out,
+                    flaw -> out.count(flaw.misreading().ordinal()).sized(UTF_8.encode(flaw.column())));
         });
         return new Block(BLOCK, out.content());
     }
@@ -102,7 +130,8 @@ public record FileRecord(
                         new BlockChecksums(Packer.readSized(in)),
                         readList(in, () -> MisplacedKey.read(in)),
                         refusal(Packer.readSized(in)),
-                        LeftOutRows.read(in)));
+                        LeftOutRows.read(in),
+                        readList(in, () -> flaw(in))));
     }
 
     static <T> void writeList(List<T> items, Packer out, Consumer<T> write) {
@@ -116,6 +145,12 @@ public record FileRecord(
             items.add(read.get());
         }
         return items;
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    private static Flaw flaw(ByteBuffer in) {
+        Misreading misreading = Misreading.values()[Packer.readInt(in)];
+        return new Flaw(UTF_8.decode(Packer.readSized(in)).toString(), misreading);
     }
 
     private static @Nullable Refusal refusal(ByteBuffer json) {

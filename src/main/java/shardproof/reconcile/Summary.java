@@ -200,7 +200,8 @@ public final class Summary {
                 checksums,
                 List.copyOf(fileMisplaced),
                 deferredFault,
-                LeftOutRows.NONE);
+                LeftOutRows.NONE,
+                List.of());
     }
 
     /**

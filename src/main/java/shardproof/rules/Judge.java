@@ -23,6 +23,9 @@ public final class Judge {
 
     private static final int FAULTS_IN_REASON = 20;
 
+    /** The objections that are only about what other readers would get. */
+    private static final Set<Code> OF_READERS = Set.of(Code.READ_BACK, Code.PATH_HIDDEN);
+
     private Judge() {}
 
     /**
@@ -58,9 +61,14 @@ public final class Judge {
             return new Facts(ofLaterRows, objections, coverage, comparison, released, null, owed, parts);
         }
 
-        /** Whether nothing but the sides' digests stands against a VERIFIED. */
+        /** Whether the objections leave no doubt about which rows the archive has, so that a list of keys is true. */
+        private boolean isComparable() {
+            return objections.stream().map(Refusal::code).allMatch(OF_READERS::contains);
+        }
+
+        /** Whether later rows could explain why the sides' digests differ. */
         public boolean mayBeTopUp() {
-            return released == null && objections.isEmpty() && comparison.misplacedRows() == 0 && differs();
+            return released == null && isComparable() && comparison.misplacedRows() == 0 && differs();
         }
 
         /** Whether the digests alone show that the archive is not the source. */
@@ -71,7 +79,7 @@ public final class Judge {
         /** Whether the verdict depends on a join of the doubtful rows. A released source has no keys left to join. */
         public boolean needsJoin() {
             return faults.isEmpty()
-                    && objections.isEmpty()
+                    && isComparable()
                     && released == null
                     && topUp == null
                     && (remaining == null || !remaining.lacksRows())
@@ -144,6 +152,14 @@ public final class Judge {
             return kept.containsAll(AdviceRule.IN_THE_ARCHIVE);
         }
 
+        /** The same, with something more in its reason. */
+        public Ruling also(@Nullable String more) {
+            return more == null
+                    ? this
+                    : new Ruling(
+                            verdict, code, reason == null ? more : reason + ". Also, " + more, kept, keptFor, path);
+        }
+
         static Ruling of(Verdict verdict, @Nullable Refusal cause) {
             return cause == null
                     ? new Ruling(verdict, null, null)
@@ -176,7 +192,7 @@ public final class Judge {
             AuditReport.Finding found = AuditRule.decide(owed, AuditRule.Facts.ofObjection(objection));
             return new Ruling(found.verdict(), found.code(), found.reason());
         }
-        if (objection != null) {
+        if (!facts.isComparable()) {
             return Ruling.of(Verdict.REFUSED, objection);
         }
         Ruling ruling = facts.topUp() == null ? compare(facts, drilled) : topUp(facts, facts.topUp());
@@ -188,7 +204,12 @@ public final class Judge {
         if (lost != null && ruling.verdict() == Verdict.VERIFIED) {
             ruling = Ruling.of(Verdict.REFUSED, AuditRule.withoutRelease(lost));
         }
-        return ruling;
+        if (objection == null) {
+            return ruling;
+        }
+        return ruling.verdict() == Verdict.VERIFIED
+                ? Ruling.of(Verdict.REFUSED, objection)
+                : ruling.also(objection.reason());
     }
 
     private static Ruling review(Facts facts, Ruling ruling, Decision.Offences offences) {

@@ -3,11 +3,14 @@ package shardproof.scan;
 import static com.google.common.base.Preconditions.checkState;
 import static shardproof.format.RowReader.BATCH_ROWS;
 
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -16,7 +19,9 @@ import shardproof.common.Code;
 import shardproof.format.ColumnValues;
 import shardproof.format.FileContent;
 import shardproof.format.FileFault;
+import shardproof.format.Flaw;
 import shardproof.format.Meanings;
+import shardproof.format.Misreading;
 import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;
 import shardproof.format.parquet.ParquetReader;
@@ -68,12 +73,13 @@ public final class RowScanner implements AutoCloseable {
 
     private final Map<String, Long> unmapped = new TreeMap<>();
 
+    private final Set<Flaw> folderWarnings = new HashSet<>();
+
     /** The key's columns after the first. */
     private final ColumnVector[] laterKeys;
 
     private final PlacedRows rows;
     private @Nullable ReadOptions given;
-    private @Nullable FileFault misreadFolder;
     private boolean ignoresOthers;
     private boolean anyLeftOut;
     private boolean failedCheck;
@@ -103,7 +109,7 @@ public final class RowScanner implements AutoCloseable {
      * @param unmapped the number of rows of each value, as text, that the shard map lacks
      * @param unmappedRows all rows with such values, even if there were too many values to tell apart
      * @param extent of all rows; null if the job has no range
-     * @param deferredFault see {@link RowReader.Result}
+     * @param deferredFault see {@link RowReader.Result}, as for {@code warnings}
      */
     public record Result(
             long rows,
@@ -111,7 +117,18 @@ public final class RowScanner implements AutoCloseable {
             Map<String, Long> unmapped,
             long unmappedRows,
             @Nullable Extent extent,
-            @Nullable FileFault deferredFault) {}
+            @Nullable FileFault deferredFault,
+            Set<Flaw> warnings) {
+        public Result(
+                long rows,
+                long outsideRows,
+                Map<String, Long> unmapped,
+                long unmappedRows,
+                @Nullable Extent extent,
+                @Nullable FileFault deferredFault) {
+            this(rows, outsideRows, unmapped, unmappedRows, extent, deferredFault, Set.of());
+        }
+    }
 
     /** For a job in which every column has the slot of its position. */
     public RowScanner(Job job, ShardRule rule, byte[] hashKey) {
@@ -203,7 +220,7 @@ public final class RowScanner implements AutoCloseable {
             Consumer<RowBatch> sink)
             throws FileFault {
         unmapped.clear();
-        misreadFolder = null;
+        folderWarnings.clear();
         unmappedRows = 0;
         outsideRows = 0;
         if (range != null) {
@@ -223,7 +240,8 @@ public final class RowScanner implements AutoCloseable {
         // A read-back fault stops only the shards with compared rows in the file, and any shard could gain these rows.
         FileFault ofAll =
                 new FileFault(Code.TABLE_UNSUPPORTED, "its rows lie just outside the range, and " + shift.getMessage());
-        return new Result(result.rows, result.outsideRows, result.unmapped, result.unmappedRows, extent, ofAll);
+        return new Result(
+                result.rows, result.outsideRows, result.unmapped, result.unmappedRows, extent, ofAll, result.warnings);
     }
 
     private Result scanOrExcuse(
@@ -283,7 +301,8 @@ public final class RowScanner implements AutoCloseable {
                     Map.copyOf(unmapped),
                     unmappedRows,
                     extent,
-                    read.deferredFault() != null ? read.deferredFault() : misreadFolder);
+                    read.deferredFault(),
+                    Sets.union(read.warnings(), folderWarnings).immutableCopy());
         } catch (IllegalStateException e) {
             failedCheck = true;
             throw e;
@@ -429,19 +448,16 @@ public final class RowScanner implements AutoCloseable {
                 if (!values.isConstant() || !values.entries().same(values.indexes()[0], expected, 0)) {
                     markDifferent(batch.column(column), expected);
                 }
-            } else if (misreadFolder == null && columns.get(column).type() == ColumnType.STRING) {
+            } else if (columns.get(column).type() == ColumnType.STRING) {
                 checkGuess(named.getKey(), Values.text(ColumnType.STRING, named.getValue()));
             }
         }
     }
 
     private void checkGuess(String column, String text) {
-        if (GuessedValue.mayChange(text) && !job.archiveSettings().assume().contains(Assumption.TYPED_FOLDERS)) {
-            misreadFolder = FileFault.of(
-                            Code.READ_BACK,
-                            "only a folder holds its text, which query engines change if they guess its type, as 007 to 7. If a catalog or a schema gives all readers that type, write `assume: [%s]` under archive",
-                            Assumption.TYPED_FOLDERS)
-                    .inColumn(column);
+        if (!job.archiveSettings().assume().contains(Assumption.TYPED_FOLDERS) && GuessedValue.mayChange(text)) {
+            new Flaw(column, Misreading.GUESSED_FOLDER)
+                    .weigh(job.archiveSettings().readers(), false, folderWarnings);
         }
     }
 

@@ -27,6 +27,7 @@ import shardproof.common.Code;
 import shardproof.common.Parallel;
 import shardproof.format.FileDescription.FileColumn;
 import shardproof.format.FileFault;
+import shardproof.format.Flaw;
 import shardproof.input.InputException;
 import shardproof.input.archive.ArchiveTable;
 import shardproof.job.Assumption;
@@ -311,6 +312,12 @@ public final class Planner {
             outcomes.forEach(outcome -> noteFaults(outcome, trialScan));
             List<Outcome> read =
                     outcomes.stream().filter(outcome -> outcome.fault() == null).toList();
+            Flaw.warnings(
+                            read.stream()
+                                    .flatMap(each -> each.warnings().stream())
+                                    .toList(),
+                            job.archiveSettings())
+                    .forEach(warning -> notes.add(warning.headline() + ". " + warning.action()));
             long rows = read.stream().mapToLong(Outcome::rows).sum();
             long outside = read.stream().mapToLong(Outcome::outside).sum();
             judgePlacing(name, read.stream().mapToLong(Outcome::misplaced).sum(), rows);

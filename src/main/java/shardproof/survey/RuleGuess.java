@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,11 +50,15 @@ record RuleGuess(String column, int count, ShardScheme scheme, boolean fits, Str
             ToIntFunction<String> shardOf,
             int folders,
             List<String> names) {
-        return Stream.<@Nullable Formula>of(null, Formula.VITESS, Formula.CRC32)
-                .map(formula -> new ShardScheme(formula, List.of(), names))
-                .flatMap(scheme -> candidates.stream()
-                        .flatMap(column -> fit(scheme, column, sightings(column, files, shardOf), folders).stream()))
-                .findFirst()
+        Function<Boolean, Optional<RuleGuess>> first =
+                needsWitnesses -> Stream.<@Nullable Formula>of(null, Formula.VITESS, Formula.CRC32)
+                        .map(formula -> new ShardScheme(formula, List.of(), names))
+                        .flatMap(scheme -> candidates.stream()
+                                .flatMap(column ->
+                                        fit(scheme, column, sightings(column, files, shardOf), folders, needsWitnesses)
+                                                .stream()))
+                        .findFirst();
+        return first.apply(true)
                 .orElseGet(() -> new RuleGuess(
                         candidates.stream()
                                 .min(Comparator.comparing(each -> !staysInOneShard(sightings(each, files, shardOf))))
@@ -62,7 +67,10 @@ record RuleGuess(String column, int count, ShardScheme scheme, boolean fits, Str
                         folders,
                         new ShardScheme(null, List.of(), names),
                         false,
-                        "neither modulo, crc32 nor vitess fits the sample"));
+                        first.apply(false)
+                                .map(rule -> "the sample is too small to tell: `rule: %s` on %s %s, perhaps by chance"
+                                        .formatted(rule.ruleName(), rule.column, rule.evidence))
+                                .orElse("neither modulo, crc32 nor vitess fits the sample")));
     }
 
     /** The job file's word for the rule. */
@@ -71,7 +79,8 @@ record RuleGuess(String column, int count, ShardScheme scheme, boolean fits, Str
     }
 
     /** The first ten folders of 150 shards also fit the count 10, so the largest count that fits is the true one. */
-    private static Optional<RuleGuess> fit(ShardScheme scheme, TypeGuess column, Set<Sighting> sightings, int folders) {
+    private static Optional<RuleGuess> fit(
+            ShardScheme scheme, TypeGuess column, Set<Sighting> sightings, int folders, boolean needsWitnesses) {
         if (rule(scheme, column.type(), folders).isEmpty()) {
             return Optional.empty();
         }
@@ -87,7 +96,7 @@ record RuleGuess(String column, int count, ShardScheme scheme, boolean fits, Str
         // A checksum of a few values fits by chance, unless Vitess's own names vouch for it.
         boolean keyRanges =
                 scheme.formula() == Formula.VITESS && !scheme.names().isEmpty();
-        if (values.isEmpty() || (scheme.formula() != null && !witnessed && !keyRanges)) {
+        if (values.isEmpty() || (needsWitnesses && scheme.formula() != null && !witnessed && !keyRanges)) {
             return Optional.empty();
         }
         int largest = witnessed && scheme.names().isEmpty() ? Job.MAX_SHARDS : folders;

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import shardproof.common.Sha256;
 import shardproof.format.FileContent;
 import shardproof.format.FileDescription.FileColumn;
 import shardproof.format.FileFault;
+import shardproof.format.Flaw;
 import shardproof.format.RowReader;
 import shardproof.format.parquet.ParquetReader;
 import shardproof.input.RowSource;
@@ -52,6 +54,7 @@ final class TrialScan {
             long misplaced,
             List<FileColumn> columns,
             long cpuNanos,
+            Set<Flaw> warnings,
             @Nullable FileFault fault) {}
 
     TrialScan(Job job, Layout layout, ShardRule rule) {
@@ -172,9 +175,10 @@ final class TrialScan {
                     misplaced.sum(),
                     columns,
                     spent,
+                    Flaw.withPath(result.warnings(), item.file().path(), role, job),
                     null);
         } catch (FileFault e) {
-            return new Outcome(item, 0, 0, 0, List.of(), 0, e);
+            return new Outcome(item, 0, 0, 0, List.of(), 0, Set.of(), e);
         }
     }
 }

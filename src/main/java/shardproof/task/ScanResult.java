@@ -1,6 +1,8 @@
 package shardproof.task;
 
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_EMPTY;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeName;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
+import shardproof.format.Flaw;
 import shardproof.reconcile.Digest;
 import shardproof.workstore.Ref;
 
@@ -51,10 +54,17 @@ public sealed interface ScanResult extends Result {
             @JsonInclude(NON_DEFAULT) long nullRows,
             @Nullable UnmappedRows unmappedRows,
             @Nullable ExtentStamp extents,
-            @JsonInclude(NON_DEFAULT) long checksum)
+            @JsonInclude(NON_DEFAULT) long checksum,
+            @JsonInclude(NON_EMPTY) List<Warned> warnings)
             implements ScanOutcome {
+        public Scanned {
+            warnings = requireNonNullElse(warnings, List.of());
+        }
+
         public Scanned(Chunk chunk, Digest files, int dataFiles, long rows, String page, Ref summary, List<Ref> index) {
-            this(chunk, files, dataFiles, rows, 0, page, summary, index, List.of(), null, null, null, 0, null, null, 0);
+            this(
+                    chunk, files, dataFiles, rows, 0, page, summary, index, List.of(), null, null, null, 0, null, null,
+                    0, List.of());
         }
 
         @Override
@@ -80,6 +90,9 @@ public sealed interface ScanResult extends Result {
 
     /** A fault of an archive file whose rows were all compared. It concerns {@code shards}, or all if that is null. */
     record Deferred(Refusal fault, @Nullable List<Integer> shards) {}
+
+    /** A flaw that only calls for a warning, in files with rows of these shards, as {@code 0-4,7}. */
+    record Warned(Flaw flaw, String shards) {}
 
     /** A chunk with faulty files. {@code scan} counts for no verdict, but spares the next scan the sound files. */
     @JsonTypeName("partial")

@@ -248,14 +248,15 @@ class ColumnSettingsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"arc/00:00.parquet, read-back", "arc/00:00/a.parquet, VERIFIED"})
-    void onlyAColonInALocalArchiveFilesOwnNameKeepsSparkOut(String file, String outcome)
+    @CsvSource({"arc/00:00.parquet, colon-in-name", "arc/00:00/a.parquet, ''"})
+    void onlyAColonInALocalArchiveFilesOwnNameKeepsSparkOut(String file, String warning)
             throws IOException, SQLException {
         site.write("src/shard=0/00:00.parquet", "SELECT 1 AS id, 1 AS n");
         site.write(file, "SELECT 1 AS id, 1::BIGINT AS n");
         site.describe("n: int");
 
-        assertThat(site.outcome()).isEqualTo(outcome);
+        assertThat(site.outcome()).isEqualTo("VERIFIED");
+        assertThat(site.verify().at("/warnings/0/kind").asString("")).isEqualTo(warning);
     }
 
     @ParameterizedTest

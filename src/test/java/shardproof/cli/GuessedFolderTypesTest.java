@@ -9,22 +9,39 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.input.Inputs;
 
-/** A text that only a folder holds must come back from an engine that guesses its type. */
+/** A text that only a folder holds gets a warning if an engine that guesses its type would change it. */
 class GuessedFolderTypesTest {
     @TempDir
     private Path root;
 
     @ParameterizedTest
-    @CsvSource({"00501, 3", "0x1F, 3", "1.10, 3", "1e3, 3", "2024-1-5, 3", "501, 0", "2024-01-05, 0", "north, 0"})
-    @CsvSource({"7d, 3", "1.5F, 3", "inf, 3", "epoch, 3", "0.1234567890123456789, 3", "7w, 0", "1.5, 0"})
-    @CsvSource({"123456789012345678901234567890123456789, 3", "12345678901234567890123456789012345678, 0"})
-    void oneThatWouldNotNeedsTheOperatorsWord(String text, int exitCode) throws Exception {
+    @CsvSource({
+        "00501, true",
+        "0x1F, true",
+        "1.10, true",
+        "1e3, true",
+        "2024-1-5, true",
+        "501, false",
+        "2024-01-05, false",
+        "north, false"
+    })
+    @CsvSource({
+        "7d, true",
+        "1.5F, true",
+        "inf, true",
+        "epoch, true",
+        "0.1234567890123456789, true",
+        "7w, false",
+        "1.5, false"
+    })
+    @CsvSource({"123456789012345678901234567890123456789, true", "12345678901234567890123456789012345678, false"})
+    void theOperatorsWordEndsTheWarning(String text, boolean warns) throws Exception {
         Inputs.writeParquet(root.resolve("source/part"), "SELECT 1 AS id, '" + text + "' AS zip", "");
         Inputs.writeParquet(root.resolve("archive/zip=" + text + "/part"), "SELECT 1 AS id", "");
 
-        assertThat(verify("").expect(exitCode).out().contains("typed-folders")).isEqualTo(exitCode != 0);
-        verify("typed-folders").expect(0);
-        verify("").expect(exitCode);
+        assertThat(verify("").expect(0).out().contains("guessed-folder")).isEqualTo(warns);
+        assertThat(verify("typed-folders").expect(0).out()).doesNotContain("guessed-folder");
+        assertThat(verify("").expect(0).out().contains("guessed-folder")).isEqualTo(warns);
     }
 
     private Result verify(String assumed) throws Exception {

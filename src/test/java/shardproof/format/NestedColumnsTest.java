@@ -56,7 +56,10 @@ class NestedColumnsTest {
                     new RandomNestedFiles(seed, true).next(seed % 10 == 0 ? 2500 : 40, 1 + seed % 4);
             MemorySegment file = TestFile.segment(written.file());
             assertThat(Tables.columns(file)).as("seed %d", seed).isEqualTo(written.columns());
-            assertThat(Tables.readAsArchive(file)).as("seed %d", seed).isEqualTo(new Tables.Read(written.rows(), null));
+            assertThat(Tables.readAsArchive(file))
+                    .as("seed %d", seed)
+                    .returns(written.rows(), Tables.Read::rows)
+                    .returns(null, Tables.Read::deferred);
             assertThat(LibraryReader.read(written.file(), written.columns()))
                     .as("seed %d", seed)
                     .isEqualTo(written.rows());
@@ -71,7 +74,8 @@ class NestedColumnsTest {
             Path original = Files.write(folder.resolve(seed + ".parquet"), written.file());
             assertThat(Tables.readAsArchive(written("SELECT * FROM '" + original + "'")))
                     .as("seed %d", seed)
-                    .isEqualTo(new Tables.Read(written.rows(), null));
+                    .returns(written.rows(), Tables.Read::rows)
+                    .returns(null, Tables.Read::deferred);
         }
     }
 

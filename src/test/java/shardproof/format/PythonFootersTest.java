@@ -87,13 +87,15 @@ class PythonFootersTest {
             """;
 
     @Test
-    void aFilePassesExactlyIfPandasReadsTheSameValuesWithItsNoteAsWithout(@TempDir Path folder) throws Exception {
+    void aFilePassesSilentlyExactlyIfPandasReadsTheSameValuesWithItsNoteAsWithout(@TempDir Path folder)
+            throws Exception {
         List<String> cases = python("spark", WRITE, folder).lines().toList();
         List<String> disagreements = new ArrayList<>();
         for (String line : cases) {
             String[] words = line.split(" ", 3);
-            boolean passes =
-                    Tables.readAsArchive(Tables.load(Path.of(words[0]))).deferred() == null;
+            Tables.Read read = Tables.readAsArchive(Tables.load(Path.of(words[0])));
+            boolean passes = read.deferred() == null
+                    && !read.warnings().contains(new Flaw("", Misreading.TYPE_THAT_PANDAS_LACKS));
             if (passes != Boolean.parseBoolean(words[1])) {
                 disagreements.add(words[2] + (passes ? " passes" : " is refused"));
             }

@@ -52,7 +52,8 @@ class ReadBackTest {
         Tables.Read read = Tables.readAsArchive(file.segment());
         assertThat(read.deferred()).hasMessageContainingAll("column 'v'", "statistics", "anew", "keep the original");
         assertThat(Tables.read(file.segment(), Tables.columns(file.segment()), ReadOptions.PLAIN, PathValues.NONE))
-                .isEqualTo(new Tables.Read(read.rows(), null));
+                .returns(read.rows(), Tables.Read::rows)
+                .returns(null, Tables.Read::deferred);
     }
 
     @Test
@@ -107,8 +108,10 @@ class ReadBackTest {
     void floatBoundsSayNothingOfNaNOrOfAZerosSignUnlessTheirOrderIsTotal() throws FileFault {
         expect(true, floats(-0.0, 0.0, 1));
         expect(true, floats(0.0, -1, -0.0));
-        assertThat(faultWithoutSpark(floats(Double.NaN, 1, 2).segment())).isNull();
-        refused(floats(Double.NaN, 1, 2), "notReadBy: [spark]");
+        assertThat(warnings(floats(Double.NaN, 1, 2), List.of())).containsExactly(Misreading.BOUNDED_NAN);
+        assertThat(warnings(floats(Double.NaN, 1, 2), List.of(QueryEngine.SPARK, QueryEngine.DUCKDB)))
+                .isEmpty();
+        assertThat(warnings(floats(Double.NaN, 1, Double.NaN), List.of())).isEmpty();
         expect(true, floats(Double.NaN, 1, Double.NaN));
         expect(true, floats(5, 1, Double.NaN));
         expect(true, floats(5, Double.NaN, Double.NaN));
@@ -148,7 +151,7 @@ class ReadBackTest {
                             .withStatisticsTruncateLength(random.nextInt(1, 9))
                             .withBloomFilterEnabled(true)
                             .withMaxBloomFilterBytes(64));
-            assertThat(faultWithoutSpark(TestFile.segment(file)))
+            assertThat(Tables.readAsArchive(TestFile.segment(file)).deferred())
                     .as("seed %d", seed)
                     .isNull();
         }
@@ -235,22 +238,33 @@ class ReadBackTest {
     }
 
     @Test
-    void aDayThatSparksCalendarLacksIsRefused() throws FileFault {
-        expect(
-                false,
-                new TestFile(
-                        ints("v", (int) LocalDate.of(1582, 10, 10).toEpochDay()).as(ConvertedType.DATE)));
-        expect(
-                true,
-                new TestFile(ints("v", (int) LocalDate.of(1582, 10, 4).toEpochDay(), (int)
-                                LocalDate.of(1582, 10, 15).toEpochDay())
-                        .as(ConvertedType.DATE)));
+    void aDayThatSparksCalendarLacksGetsAWarning() throws FileFault {
+        assertThat(warnings(october1582(10), List.of())).containsExactly(Misreading.SKIPPED_DAY);
+        assertThat(warnings(october1582(10), List.of(QueryEngine.SPARK))).isEmpty();
+        assertThat(warnings(october1582(4), List.of())).isEmpty();
+        assertThat(warnings(october1582(15), List.of())).isEmpty();
+    }
+
+    private static TestFile october1582(int day) {
+        return new TestFile(
+                ints("v", (int) LocalDate.of(1582, 10, day).toEpochDay()).as(ConvertedType.DATE));
+    }
+
+    @Test
+    void aWarningHidesNoFaultThatComesAfterIt() throws FileFault {
+        var nanAndFive =
+                new TestColumn("v", Type.DOUBLE, Double.doubleToLongBits(Double.NaN), Double.doubleToLongBits(5));
+        refused(
+                bounded(nanAndFive, plain(Double.doubleToLongBits(1)), plain(Double.doubleToLongBits(2))),
+                "statistics");
     }
 
     @Test
     void theStatisticsOfAnUncomparedColumnAreChecked() throws FileFault {
         assertThat(uncompared(floats(-3, -2, 2))).hasMessageContainingAll("column 'v'", "statistics");
-        assertThat(uncompared(floats(Double.NaN, 1, 2))).hasMessageContaining("notReadBy: [spark]");
+        assertThat(readUncompared(floats(Double.NaN, 1, 2).segment()))
+                .returns(null, Tables.Read::deferred)
+                .returns(Set.of(new Flaw("v", Misreading.BOUNDED_NAN)), Tables.Read::warnings);
         assertThat(uncompared(with(longs("v", 1, null), new Statistics().setNull_count(0))))
                 .hasMessageContaining("NULL");
         assertThat(uncompared(floats(1, -2, 2))).isNull();
@@ -298,14 +312,16 @@ class ReadBackTest {
     }
 
     @Test
-    void aTimeMustLieBeforeMidnight() throws FileFault {
-        expect(true, new TestFile(ints("v", 0, 86_399_999).as(ConvertedType.TIME_MILLIS)));
-        refused(new TestFile(ints("v", 0, 86_400_000).as(ConvertedType.TIME_MILLIS)), "24:00:00");
-        refused(
-                new TestFile(longs("v", 86_400_000_000L)
-                        .as(ConvertedType.TIME_MICROS)
-                        .encoded(Encoding.RLE_DICTIONARY)),
-                "24:00:00");
+    void theEndOfTheDayGetsAWarning() throws FileFault {
+        List<QueryEngine> spark = List.of(QueryEngine.SPARK);
+        assertThat(warnings(new TestFile(ints("v", 0, 86_399_999).as(ConvertedType.TIME_MILLIS)), spark))
+                .isEmpty();
+        assertThat(warnings(new TestFile(ints("v", 0, 86_400_000).as(ConvertedType.TIME_MILLIS)), spark))
+                .containsExactly(Misreading.END_OF_DAY);
+        var indexed = new TestFile(
+                longs("v", 86_400_000_000L).as(ConvertedType.TIME_MICROS).encoded(Encoding.RLE_DICTIONARY));
+        assertThat(warnings(indexed, List.of()))
+                .containsExactlyInAnyOrder(Misreading.END_OF_DAY, Misreading.TYPE_THAT_SPARK_LACKS);
     }
 
     @Test
@@ -340,9 +356,12 @@ class ReadBackTest {
     }
 
     private static FileFault uncompared(MemorySegment file) throws FileFault {
+        return readUncompared(file).deferred();
+    }
+
+    private static Tables.Read readUncompared(MemorySegment file) throws FileFault {
         var options = new ReadOptions(Map.of(), Set.of("v"), Set.of("id"), true);
-        return Tables.read(file, List.of(new Column("id", ColumnType.INT)), options, PathValues.NONE)
-                .deferred();
+        return Tables.read(file, List.of(new Column("id", ColumnType.INT)), options, PathValues.NONE);
     }
 
     private static TestColumn doubles(double value) {
@@ -376,9 +395,12 @@ class ReadBackTest {
         assertThat(fault == null ? null : fault.code()).isEqualTo(sound ? null : Code.READ_BACK);
     }
 
-    private static FileFault faultWithoutSpark(MemorySegment file) throws FileFault {
-        var options = new ReadOptions(SideSettings.NONE.withNotReadBy(List.of(QueryEngine.SPARK)), Set.of(), true);
-        return Tables.read(file, Tables.columns(file), options, PathValues.NONE).deferred();
+    /** Those of a file that passes. */
+    private static List<Misreading> warnings(TestFile file, List<QueryEngine> notReadBy) throws FileFault {
+        var options = new ReadOptions(SideSettings.NONE.withNotReadBy(notReadBy), Set.of(), true);
+        Tables.Read read = Tables.read(file.segment(), Tables.columns(file.segment()), options, PathValues.NONE);
+        assertThat(read.deferred()).isNull();
+        return read.warnings().stream().map(Flaw::misreading).toList();
     }
 
     private static void refused(TestFile file, String cause) throws FileFault {

@@ -155,8 +155,7 @@ class SecondSchemaTest {
         "int64, 9007199254740993, Float64, false",
         "micros, 2000000, timestamp[s][pyarrow], true",
         "micros, 1500000, timestamp[s][pyarrow], false",
-        "int64, 1, str, false",
-        "int64, 1, dbdate, false"
+        "int64, 1, str, false"
     })
     void norCastItToATypeThatAValueDoesNotFit(String stored, long bits, String type, boolean sound) throws FileFault {
         TestColumn column = switch (stored) {
@@ -167,6 +166,14 @@ class SecondSchemaTest {
             default -> longs("v", bits);
         };
         expect(sound, "pandas", noted(column, "pandas", pandasNote("v", type)));
+    }
+
+    @Test
+    void aTypeThatPandasCannotParseOnlyGetsAWarning() throws FileFault {
+        byte[] file = noted(longs("v", 1L), "pandas", pandasNote("v", "dbdate"));
+        assertThat(Tables.readAsArchive(TestFile.segment(file)))
+                .returns(null, Tables.Read::deferred)
+                .returns(Set.of(new Flaw("", Misreading.TYPE_THAT_PANDAS_LACKS)), Tables.Read::warnings);
     }
 
     private static String pandasNote(String name, String type) {

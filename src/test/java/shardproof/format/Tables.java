@@ -11,6 +11,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +64,7 @@ public final class Tables {
     }
 
     /** A fault that lets the read go on, or null. */
-    public record Read(List<List<String>> rows, FileFault deferred) {}
+    public record Read(List<List<String>> rows, FileFault deferred, Set<Flaw> warnings) {}
 
     /** Also requires that threads which share the file's rows would get the same rows, and miss no fault and add none. */
     public static Read read(MemorySegment file, List<Column> columns, ReadOptions options, PathValues path)
@@ -86,6 +87,9 @@ public final class Tables {
         assertThat(parts.deferred == null)
                 .as("whole: %s; in parts: %s", whole.deferred, parts.deferred)
                 .isEqualTo(whole.deferred == null);
+        if (whole.deferred == null) {
+            assertThat(parts.warnings).as("the warnings in parts").isEqualTo(whole.warnings);
+        }
         return whole;
     }
 
@@ -95,12 +99,14 @@ public final class Tables {
         SharedFile shared = new SharedFile(parts, 0, 1);
         List<List<String>> rows = new ArrayList<>();
         FileFault deferred = null;
+        Set<Flaw> warnings = new HashSet<>();
         for (int part = 0; part < parts; part++) {
             Read read = read(file, columns, options, path, shared.part(part));
             rows.addAll(read.rows);
+            warnings.addAll(read.warnings);
             deferred = deferred != null ? deferred : read.deferred;
         }
-        return new Read(rows, deferred);
+        return new Read(rows, deferred, warnings);
     }
 
     private static Read read(
@@ -120,7 +126,7 @@ public final class Tables {
                     rows.add(hex(values));
                 }
             });
-            return new Read(rows, result.deferredFault());
+            return new Read(rows, result.deferredFault(), result.warnings());
         }
     }
 

@@ -23,8 +23,9 @@ class TimeAsIntervalTest {
         if (fitForArchive) {
             Tables.Read read = Tables.read(file, columns, Tables.ARCHIVE, PathValues.NONE);
             assertThat(read.rows()).isEqualTo(rows);
-            assertThat(read.deferred() == null ? null : read.deferred().code())
-                    .isEqualTo(seconds == 86_400 ? Code.READ_BACK : null);
+            assertThat(read.deferred()).isNull();
+            assertThat(read.warnings().contains(new Flaw("v", Misreading.END_OF_DAY)))
+                    .isEqualTo(seconds == 86_400);
         } else {
             assertThatThrownBy(() -> Tables.read(file, columns, Tables.ARCHIVE, PathValues.NONE))
                     .isInstanceOfSatisfying(

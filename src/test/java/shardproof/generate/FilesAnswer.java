@@ -118,6 +118,7 @@ final class FilesAnswer {
                 null,
                 null,
                 null,
+                null,
                 null);
     }
 

@@ -12,14 +12,17 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
 import shardproof.common.Code;
 import shardproof.common.Json;
 import shardproof.format.FileContent;
 import shardproof.format.FileFault;
+import shardproof.format.Misreading;
 import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;
 import shardproof.format.Tables;
@@ -112,6 +115,24 @@ public record Inputs(Job job, Store store) {
             }
         }
         return rows;
+    }
+
+    /** What misleads an engine in splits that are not refused. */
+    public Set<Misreading> warnings(Input<?> input) throws IOException, FileFault {
+        Set<Misreading> found = EnumSet.noneOf(Misreading.class);
+        for (Split split : splits(input)) {
+            if (input.roleOf(split) instanceof FileRole.Data role) {
+                RowReader.Result result = read(
+                        input.open(split, role, content(split)),
+                        role,
+                        RowReader.RowGroups.ALL,
+                        null,
+                        new ArrayList<>());
+                assertThat(result.deferredFault()).isNull();
+                result.warnings().forEach(flaw -> found.add(flaw.misreading()));
+            }
+        }
+        return found;
     }
 
     /** The rows that a second read chooses. */

@@ -183,8 +183,6 @@ final class RandomJob {
     /** The job file. */
     @Override
     public String toString() {
-        boolean mayMisleadSpark =
-                fields.stream().anyMatch(field -> field.type().inJobFile().matches(".*(float|date|timestamp).*"));
         return """
                 name: oracle
                 columns: {%s}
@@ -213,9 +211,7 @@ final class RandomJob {
                 archivePath(pathFields.stream()
                         .map(field -> "{" + field.name() + (field.type() == Type.INT && paddedInts ? ":05}" : "}"))
                         .toList()),
-                settings.ofSide(false)
-                        + (ignoresUnmapped ? ", unmapped: ignore" : "")
-                        + (mayMisleadSpark ? ", notReadBy: spark" : ""),
+                settings.ofSide(false) + (ignoresUnmapped ? ", unmapped: ignore" : ""),
                 offenderCap,
                 settings.ofJob());
     }

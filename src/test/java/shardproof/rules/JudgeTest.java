@@ -26,6 +26,7 @@ class JudgeTest {
     private static final Digest ROWS = new Digest(10, 3, 4);
     private static final Digest OTHER_ROWS = new Digest(10, 3, 5);
     private static final Refusal HIDDEN = new Refusal(Code.READ_BACK, "a: its minimum hides a row");
+    private static final Refusal NO_PLAIN_FILE = new Refusal(Code.TABLE_FORMAT, "b: it is a table's data file");
 
     private List<Refusal> faults = List.of();
     private List<Refusal> objections = List.of();
@@ -169,6 +170,30 @@ class JudgeTest {
     }
 
     @Test
+    void aFileThatDoesNotReadBackIsNamedBesideTheKeys() {
+        objections = List.of(HIDDEN);
+        archive = OTHER_ROWS;
+        unequal = 1;
+        drilled = new Judge.Drilled(ROWS, ROWS, 0, 1);
+        assertThat(decide()).isEqualTo(new Judge.Ruling(Verdict.MISMATCH, null, HIDDEN.reason()));
+
+        objections = List.of(HIDDEN, NO_PLAIN_FILE);
+        assertThat(decide().verdict()).isEqualTo(REFUSED);
+    }
+
+    @Test
+    void aSoundTopUpIsRefusedForAFileThatDoesNotReadBack() {
+        objections = List.of(HIDDEN);
+        archive = ROWS.plus(OTHER_ROWS);
+        unequal = 1;
+        owed = OwedSamples.intact();
+        Judge.Facts facts = facts().asTopUp(new TopUp(OTHER_ROWS, ROWS), List.of());
+
+        assertThat(Judge.decide(facts, drilled, Decision.Offences.UNKNOWN))
+                .isEqualTo(new Judge.Ruling(REFUSED, Code.READ_BACK, HIDDEN.reason()));
+    }
+
+    @Test
     void equalSidesPassOnlyWithEveryRelease() {
         owed = new OwedRows(0, List.of(OwedSamples.RELEASE, OwedSamples.CHECK), Set.of("r"), null, null, "");
         assertThat(decide().verdict()).isEqualTo(VERIFIED);
@@ -198,6 +223,8 @@ class JudgeTest {
         assertThat(facts().needsJoin()).isFalse();
         faults = List.of();
         objections = List.of(HIDDEN);
+        assertThat(facts().needsJoin()).isTrue();
+        objections = List.of(HIDDEN, NO_PLAIN_FILE);
         assertThat(facts().needsJoin()).isFalse();
         objections = List.of();
         released = ROWS;
@@ -250,7 +277,7 @@ class JudgeTest {
     void onlyDifferingDigestsMayStandInATopUpsWay(String spoilt, boolean may) {
         archive = ROWS.plus(OTHER_ROWS);
         unequal = 1;
-        objections = spoilt.equals("objection") ? List.of(HIDDEN) : List.of();
+        objections = spoilt.equals("objection") ? List.of(NO_PLAIN_FILE) : List.of();
         misplacedRows = spoilt.equals("misplaced") ? 1 : 0;
         released = spoilt.equals("released") ? ROWS : null;
 

@@ -1,6 +1,8 @@
 package shardproof.control.scans;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +18,9 @@ import shardproof.control.runtime.TaskFailures;
 import shardproof.control.tasks.ManifestInspector;
 import shardproof.control.tasks.ScanRefusals;
 import shardproof.control.tasks.Session;
+import shardproof.format.Flaw;
 import shardproof.job.FileRole;
+import shardproof.job.ShardSet;
 import shardproof.manifest.Node;
 import shardproof.manifest.Page;
 import shardproof.reconcile.Comparison;
@@ -71,6 +75,16 @@ public record ScanStage(
 
         public List<Ref> summaries() {
             return all.stream().map(ScanResult.Scanned::summary).toList();
+        }
+
+        SetMultimap<Integer, Flaw> warningsByShard() {
+            SetMultimap<Integer, Flaw> byShard = HashMultimap.create();
+            all.stream()
+                    .flatMap(scan -> scan.warnings().stream())
+                    .distinct()
+                    .forEach(warned -> ShardSet.parse(warned.shards(), Integer.MAX_VALUE)
+                            .forEach(shard -> byShard.put(shard, warned.flaw())));
+            return byShard;
         }
 
         /** The runs of the index of their keys. */
@@ -137,6 +151,7 @@ public record ScanStage(
             long rows,
             List<Sum> merged,
             List<ScanResult.Deferred> deferredFaults,
+            SetMultimap<Integer, Flaw> warningsByShard,
             String node) {
         /** The faults that concern a shard, in files whose rows were all compared. */
         public List<Refusal> readBack(int shard) {
@@ -200,8 +215,14 @@ public record ScanStage(
                 : seal(new Node(Map.of(), scans.pages()), true);
         return sealed.thenCombine(
                 merged,
-                (node, sums) ->
-                        new Archive(scans, scans.files(), scans.sum(ScanResult.Scanned::rows), sums, deferred, node));
+                (node, sums) -> new Archive(
+                        scans,
+                        scans.files(),
+                        scans.sum(ScanResult.Scanned::rows),
+                        sums,
+                        deferred,
+                        scans.warningsByShard(),
+                        node));
     }
 
     public CompletableFuture<Comparison> compare(int shard, Source source, Archive archive) {

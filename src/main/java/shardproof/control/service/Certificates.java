@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.certificate.Certificate;
 import shardproof.common.Json;
+import shardproof.common.ReadWarning;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.SideSettings;
@@ -38,6 +39,7 @@ public final class Certificates {
             Terms terms,
             boolean erased,
             @Nullable String tableSnapshot,
+            List<ReadWarning> warnings,
             IntFunction<List<Place>> places,
             String at) {
         Decision.Source source = basis.source();
@@ -61,6 +63,9 @@ public final class Certificates {
         }
         if (erased) {
             stated.put("erased", true);
+        }
+        if (!warnings.isEmpty()) {
+            stated.set(Certificate.WARNINGS, Json.MAPPER.valueToTree(warnings));
         }
         return new Certificate(
                         deployment,

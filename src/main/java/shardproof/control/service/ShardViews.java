@@ -8,8 +8,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.JobStatus;
 import shardproof.api.ShardStatus;
+import shardproof.certificate.Certificate;
 import shardproof.common.Code;
 import shardproof.common.Json;
+import shardproof.common.ReadWarning;
 import shardproof.common.Refusal;
 import shardproof.ledger.JobState;
 import shardproof.manifest.Manifest;
@@ -162,6 +164,8 @@ public final class ShardViews {
         TopUp topUp = basis == null ? null : basis.source().topUp();
         // A restored release covers the source until a listing shows otherwise.
         boolean released = state.sourceIsReleased() || (state.release() != null && state.sourceFiles() == null);
+        String statement = decision == null || verdict != Verdict.VERIFIED ? null : decision.statement();
+        List<ReadWarning> warnings = statement == null ? List.of() : Certificate.warningsIn(statement);
         return new ShardStatus(
                 shard,
                 verdict,
@@ -203,6 +207,7 @@ public final class ShardViews {
                 ranged == null ? null : ranged.outsideRows(),
                 ranged == null ? null : ranged.outsideRows() == 0 ? Long.valueOf(0) : ranged.nullRows(),
                 offences != null && offences.truncated() ? offences.totalsByColumn() : null,
-                null);
+                null,
+                warnings.isEmpty() ? null : warnings);
     }
 }

@@ -19,6 +19,7 @@ import shardproof.control.scans.ListingSnapshot;
 import shardproof.control.scans.ReleasedShard;
 import shardproof.control.scans.ScanStage;
 import shardproof.control.tasks.Session;
+import shardproof.format.Flaw;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Layout;
@@ -166,7 +167,8 @@ public final class CompareStage {
                         found.source(),
                         found.facts(),
                         basis.withSource(root, source),
-                        listing.tableSnapshot()));
+                        listing.tableSnapshot(),
+                        found.warnings()));
     }
 
     /** The same comparison, as that of a top-up. The job's count of rows is then about the later ones. */
@@ -179,7 +181,8 @@ public final class CompareStage {
                 found.source(),
                 found.facts().asTopUp(topUp, Stream.ofNullable(fault).toList()),
                 basis.withSource(basis.manifest(), basis.source().with(topUp)).withKeys(later),
-                listing.tableSnapshot());
+                listing.tableSnapshot(),
+                found.warnings());
     }
 
     private CompletableFuture<ShardComparison> compare(
@@ -228,7 +231,8 @@ public final class CompareStage {
                                     kept,
                                     session.job.live() ? archived.filesOf(shard) : null)
                             .withKeys(new SourceKeys(source.scans().index(), source.fingerprints())),
-                    listing.tableSnapshot());
+                    listing.tableSnapshot(),
+                    Flaw.warnings(archived.warningsByShard().get(shard), session.job.archiveSettings()));
         });
     }
 

@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
 import shardproof.control.scans.ScanStage;
 import shardproof.control.service.Certificates;
@@ -57,18 +56,16 @@ record Decisions(Session session, JobState job) {
                 ruling.reason(),
                 verdict == Verdict.REFUSED ? null : found.basis(),
                 verdict == Verdict.MISMATCH ? offences : null,
-                verdict == Verdict.VERIFIED
-                        ? certificate(shard, generation, found.basis(), restsOnErasure(found), found.tableSnapshot())
-                        : null,
+                verdict == Verdict.VERIFIED ? certificate(found, generation) : null,
                 Decision.READER,
                 ruling.keepsRows(),
                 ruling.keptFor(),
                 ruling.path());
     }
 
-    /** {@code erased} says that the verdict holds only apart from erased rows. */
-    private String certificate(
-            int shard, long generation, Decision.Basis basis, boolean erased, @Nullable String tableSnapshot) {
+    private String certificate(ShardComparison found, long generation) {
+        int shard = found.shard();
+        Decision.Basis basis = found.basis();
         JobState state = session.state();
         Terms terms = state.shard(shard)
                 .terms(basis.source(), session.job, state.context().slots());
@@ -81,12 +78,14 @@ record Decisions(Session session, JobState job) {
                 generation,
                 basis,
                 terms,
-                erased,
-                tableSnapshot,
+                restsOnErasure(found),
+                found.tableSnapshot(),
+                found.warnings(),
                 session.places::of,
                 session.environment.stamp("").at());
     }
 
+    /** Whether the verdict holds only apart from erased rows. */
     private static boolean restsOnErasure(ShardComparison found) {
         TopUp topUp = found.facts().topUp();
         OwedRows owed = found.facts().owed();

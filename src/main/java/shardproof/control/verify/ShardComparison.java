@@ -1,6 +1,8 @@
 package shardproof.control.verify;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.ReadWarning;
 import shardproof.control.scans.ScanStage;
 import shardproof.rules.Decision;
 import shardproof.rules.Judge;
@@ -12,12 +14,13 @@ public record ShardComparison(
         ScanStage.Source source,
         Judge.Facts facts,
         Decision.Basis basis,
-        @Nullable String tableSnapshot) {
+        @Nullable String tableSnapshot,
+        List<ReadWarning> warnings) {
     public ShardComparison with(OwedRows owed) {
         return with(facts.with(owed));
     }
 
     public ShardComparison with(Judge.Facts other) {
-        return new ShardComparison(shard, source, other, basis, tableSnapshot);
+        return new ShardComparison(shard, source, other, basis, tableSnapshot, warnings);
     }
 }

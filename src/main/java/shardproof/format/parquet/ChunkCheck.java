@@ -3,9 +3,7 @@ package shardproof.format.parquet;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
@@ -26,7 +24,6 @@ final class ChunkCheck {
 
     private enum Check {
         PRECISION("a decimal has more digits than its precision, so query engines fail on it or change it"),
-        MIDNIGHT("a time is 24:00:00, which Polars reads as NULL, so store the column as text"),
         UTF8("it is annotated as text and holds invalid UTF-8, which query engines refuse or change"),
         JSON("it is annotated as JSON and holds a value that is none, which DuckDB refuses"),
         PANDAS("in the footer, pandas' schema gives it a type that a value does not fit, so pandas fails or rounds it"),
@@ -45,14 +42,7 @@ final class ChunkCheck {
 
     private static final List<Check> ALL = List.of(Check.values());
     private static final List<Check> OF_CHUNK = List.of(
-            Check.PRECISION,
-            Check.MIDNIGHT,
-            Check.UTF8,
-            Check.JSON,
-            Check.PANDAS,
-            Check.STATISTICS,
-            Check.BLOOM_FILTER,
-            Check.TRAPS);
+            Check.PRECISION, Check.UTF8, Check.JSON, Check.PANDAS, Check.STATISTICS, Check.BLOOM_FILTER, Check.TRAPS);
     private static final List<Check> OF_PAGE = List.of(Check.PAGE_INDEX);
 
     private final ReadContext context;
@@ -363,28 +353,23 @@ final class ChunkCheck {
     private boolean passes(Check check, StoredValues values, int count) {
         return switch (check) {
             case PRECISION -> !compared || precision == null || precision.contains(values, count);
-            case MIDNIGHT -> !compared || !holdsMidnight(values, count);
             case UTF8 -> !text || Utf8.isValid(values, count);
             case JSON -> !text || requireNonNull(column).meaning() != Meaning.JSON || JsonSyntax.isValid(values, count);
             case PANDAS -> casts.isEmpty() || casts.stream().allMatch(cast -> cast.keeps(values, count));
             case STATISTICS -> statistics == null || statistics.holdFor(values, count);
             case BLOOM_FILTER -> bloomFilter == null || bloomFilter.containsAll(values, count);
             case PAGE_INDEX -> pageClaims == null || pageClaims.holdFor(values, count);
-            case TRAPS -> trapFault(values, count) == null;
+            case TRAPS ->
+                context.engines == null
+                        || !context.engines.catchesAny(
+                                requireNonNull(chunk).leaf, statistics, values, count, context.warnings);
         };
-    }
-
-    private boolean holdsMidnight(StoredValues values, int count) {
-        StoredColumn stored = requireNonNull(column);
-        return stored.meaning() == Meaning.TIME
-                && Arrays.stream(values.numbers, 0, count)
-                        .anyMatch(units -> units == TimeUnit.DAYS.toSeconds(1) * stored.parameter());
     }
 
     private @Nullable FileFault trapFault(StoredValues values, int count) {
         return context.engines == null
                 ? null
-                : context.engines.valueFault(requireNonNull(chunk).leaf, statistics, values, count);
+                : context.engines.valueFault(requireNonNull(chunk).leaf, statistics, values, count, context.warnings);
     }
 
     private void defer(@Nullable FileFault fault) {

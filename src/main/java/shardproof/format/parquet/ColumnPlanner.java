@@ -43,11 +43,8 @@ record ColumnPlanner(Schema schema, Writer writer, ReadOptions options, Set<Stri
             return new TableReadBack(
                     binding, options.side().readersAmong(binding.format().engines()), schema, writer, columns);
         }
-        EngineChecks checks = new EngineChecks(options.side().readersAmong(List.of(QueryEngine.SPARK)), schema);
-        for (int leaf = 0; leaf < schema.leaves().size(); leaf++) {
-            checks.watch(leaf, ValueTrap.inFolder(schema.leaves().get(leaf), writer));
-        }
-        return checks;
+        return EngineChecks.ofFolder(
+                options.side().readersAmong(QueryEngine.OF_FOLDERS), schema, writer, compared(columns));
     }
 
     /** In a table's file, that includes a column which the table lacks, since gaining it would change no file. */

@@ -16,20 +16,22 @@ import tools.jackson.databind.JsonNode;
 /**
  * What pandas does to the stored columns because of its note, which other programs keep when they rewrite a file.
  *
- * @param obstacle what keeps pandas from opening the file, whichever columns it is asked for
+ * @param damaged whether the note lacks a part, so that pandas cannot open the file
+ * @param unknownType whether it names a type that pandas cannot parse, although pandas itself writes some such names
  * @param misread the columns that it renames, or cannot keep whatever their values are
  * @param casts by leaf
  */
-record PandasReading(@Nullable String obstacle, Set<String> misread, ImmutableListMultimap<Integer, PandasCast> casts) {
+record PandasReading(
+        boolean damaged, boolean unknownType, Set<String> misread, ImmutableListMultimap<Integer, PandasCast> casts) {
     private static final Pattern TEXT_LABELS = Pattern.compile("unicode|string|bytes|object|empty|mixed.*");
     private static final Annotation NANOSECONDS = new Annotation(Meaning.TIMESTAMP, 1_000_000_000);
-    private static final String DAMAGED = "is damaged";
 
     /** The {@code leaves} have the units that Arrow's schema gives. */
     static PandasReading of(List<JsonNode> notes, Schema schema, List<StoredColumn> leaves, List<String> arrow) {
         Builder reading = new Builder(leaves, arrow);
         notes.forEach(note -> reading.add(note, schema));
-        return new PandasReading(reading.obstacle, Set.copyOf(reading.misread), reading.casts.build());
+        return new PandasReading(
+                reading.damaged, reading.unknownType, Set.copyOf(reading.misread), reading.casts.build());
     }
 
     private static final class Builder {
@@ -37,7 +39,8 @@ record PandasReading(@Nullable String obstacle, Set<String> misread, ImmutableLi
         private final List<String> arrow;
         private final Set<String> misread = new HashSet<>();
         private final ImmutableListMultimap.Builder<Integer, PandasCast> casts = ImmutableListMultimap.builder();
-        private @Nullable String obstacle;
+        private boolean damaged;
+        private boolean unknownType;
         private @Nullable List<ArrowField> arrowFields;
 
         Builder(List<StoredColumn> leaves, List<String> arrow) {
@@ -46,14 +49,12 @@ record PandasReading(@Nullable String obstacle, Set<String> misread, ImmutableLi
         }
 
         void add(JsonNode note, Schema schema) {
-            require(note.path("columns").isArray() && note.path("index_columns").isArray(), DAMAGED);
+            require(note.path("columns").isArray() && note.path("index_columns").isArray());
             Map<String, JsonNode> entries = new HashMap<>();
             for (JsonNode entry : note.path("columns")) {
                 String type = entry.path("numpy_type").stringValue("");
-                require(entry.has("name") && entry.has("pandas_type") && !type.isEmpty(), DAMAGED);
-                require(
-                        PandasTypes.isIgnored(type) || PandasTypes.target(type) != null,
-                        "names the type " + FileFault.quote(type));
+                require(entry.has("name") && entry.has("pandas_type") && !type.isEmpty());
+                unknownType |= !PandasTypes.isIgnored(type) && PandasTypes.target(type) == null;
                 entries.put(
                         entry.path("field_name").stringValue(entry.path("name").stringValue("")), entry);
             }
@@ -62,10 +63,10 @@ record PandasReading(@Nullable String obstacle, Set<String> misread, ImmutableLi
                 if (index.isString()) {
                     indexes.add(index.stringValue());
                 } else {
-                    require(index.path("kind").stringValue("").equals("range"), DAMAGED);
+                    require(index.path("kind").stringValue("").equals("range"));
                 }
             }
-            require(entries.keySet().containsAll(indexes), DAMAGED);
+            require(entries.keySet().containsAll(indexes));
             for (Field column : schema.columns()) {
                 JsonNode entry = entries.get(column.name());
                 if (entry != null) {
@@ -143,10 +144,8 @@ record PandasReading(@Nullable String obstacle, Set<String> misread, ImmutableLi
             }
         }
 
-        private void require(boolean holds, String otherwise) {
-            if (!holds && obstacle == null) {
-                obstacle = otherwise;
-            }
+        private void require(boolean holds) {
+            damaged |= !holds;
         }
     }
 }

@@ -1,10 +1,13 @@
 package shardproof.format.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.FileContent;
@@ -139,6 +142,7 @@ public final class ParquetReader implements RowReader {
         if (context.checksReadBack()) {
             refuseOrDefer(FooterCheck.fault(footer), options);
             refuseOrDefer(planned.readBackFault, options);
+            context.warnings.addAll(requireNonNull(planned.engines).schemaWarnings);
         }
         long rows = 0;
         long firstRow = 0;
@@ -169,7 +173,7 @@ public final class ParquetReader implements RowReader {
             }
             throw e.code() == Code.FILE_DAMAGED && file.isWhole() ? UnlistedPages.explain(context.file, e) : e;
         }
-        return new Result(rows, context.deferred());
+        return new Result(rows, context.deferred(), Set.copyOf(context.warnings));
     }
 
     @Override

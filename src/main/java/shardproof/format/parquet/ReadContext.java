@@ -1,10 +1,13 @@
 package shardproof.format.parquet;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
+import shardproof.format.Flaw;
 import shardproof.format.codec.Codecs;
 
 /** What all columns of one reader share. */
@@ -26,6 +29,9 @@ final class ReadContext implements AutoCloseable {
     @Nullable
     EngineChecks engines;
 
+    /** Those of the file that is being read. */
+    final Set<Flaw> warnings = new HashSet<>();
+
     private int sharedEntries;
     private boolean archive;
     private boolean checksReadBack;
@@ -40,6 +46,7 @@ final class ReadContext implements AutoCloseable {
         archive = ofArchive;
         checksReadBack = ofArchive && readWhole;
         deferred = null;
+        warnings.clear();
     }
 
     /** For a look at one leaf between two row groups. */

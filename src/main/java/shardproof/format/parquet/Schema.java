@@ -28,6 +28,10 @@ final class Schema {
         if (rest.hasNext()) {
             throw miscounted();
         }
+        if (columns.isEmpty()) {
+            throw new FileFault(
+                    Code.COLUMNS_DIFFER, "the file has no columns. Write even an empty export with its table's schema");
+        }
         if (leaves.size() > Limits.COLUMNS) {
             throw FileFault.of(
                     Code.FILE_OVER_LIMIT,

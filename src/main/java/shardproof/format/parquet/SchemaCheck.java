@@ -75,8 +75,8 @@ final class SchemaCheck {
             checkDeclared(avro, "Avro's schema (" + avroKey + ")", compared);
         }
         PandasReading pandas = writer.pandas().reading();
-        if (pandas.obstacle() != null) {
-            throw FileFault.damaged("the footer's pandas key %s, so pandas cannot open the file", pandas.obstacle());
+        if (pandas.damaged()) {
+            throw FileFault.damaged("the footer's pandas key is damaged, so pandas cannot open the file");
         }
         for (Field column : compared) {
             if (pandas.misread().contains(column.name())) {

@@ -3,6 +3,7 @@ package shardproof.format.parquet;
 import com.google.common.math.LongMath;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.parquet.format.Type;
@@ -32,8 +33,8 @@ record ValueTrap(Misreading misreading, Test test) {
         boolean passes(@Nullable Claims statistics, StoredValues values, int count);
     }
 
-    /** Those of a leaf in plain folders. Spark skips no rows by what is in a list or a map. */
-    static List<ValueTrap> inFolder(StoredColumn leaf, Writer writer) {
+    /** Those of a filter on a leaf in plain folders. Spark skips no rows by what is in a list or a map. */
+    static List<ValueTrap> ofFolderFilters(StoredColumn leaf, Writer writer) {
         if (leaf.repetition() > 0) {
             return List.of();
         }
@@ -47,31 +48,38 @@ record ValueTrap(Misreading misreading, Test test) {
                 : List.of();
     }
 
-    /** Those of a leaf that the table reads as this type. */
-    static List<ValueTrap> inTable(TableSettings.Format format, ColumnType type, StoredColumn leaf, Writer writer) {
+    /** Those that change a leaf's values, or make an engine fail on them. */
+    static List<ValueTrap> ofFullReads(StoredColumn leaf, Writer writer) {
         List<ValueTrap> traps = new ArrayList<>();
         if (leaf.physical() == Type.INT96) {
-            traps.add(ofDays(Misreading.FAR_INT96, leaf, Long.MIN_VALUE, FIRST_NANO_DAY - 1));
-            traps.add(ofDays(Misreading.FAR_INT96, leaf, LAST_NANO_DAY + 1, Long.MAX_VALUE));
+            traps.add(new ValueTrap(Misreading.FAR_INT96, (_, values, count) -> fitNanoseconds(values, count)));
         }
+        if (leaf.meaning() == StoredColumn.Meaning.TIME) {
+            long endOfDay = SECONDS_PER_DAY * leaf.parameter();
+            traps.add(new ValueTrap(
+                    Misreading.END_OF_DAY,
+                    (_, values, count) ->
+                            Arrays.stream(values.numbers, 0, count).noneMatch(time -> time == endOfDay)));
+        }
+        DayCount calendar = countsDays(leaf) ? calendarOf(leaf, writer) : DayCount.ISO;
+        if (!calendar.equals(DayCount.ISO)) {
+            long firstSharedDay = calendar.agreesFromSecond() / SECONDS_PER_DAY;
+            traps.add(ofDays(Misreading.LEGACY_CALENDAR, leaf, Long.MIN_VALUE, firstSharedDay - 1));
+        }
+        return traps;
+    }
+
+    /** Those of a leaf that the table reads as this type. */
+    static List<ValueTrap> inTable(TableSettings.Format format, ColumnType type, StoredColumn leaf, Writer writer) {
+        List<ValueTrap> traps = new ArrayList<>(ofFullReads(leaf, writer));
         if (type == ColumnType.UUID && leaf.length() == 2 * Long.BYTES) {
             traps.add(new ValueTrap(Misreading.SIGNED_UUID, ValueTrap::holdAsSigned));
         }
         if (format == TableSettings.Format.DELTA && leaf.meaning() == StoredColumn.Meaning.FLOAT) {
             traps.add(ofNaN(leaf));
         }
-        if (format == TableSettings.Format.DELTA && countsDays(leaf)) {
-            DayCount calendar = calendarOf(leaf, writer);
-            if (!calendar.equals(DayCount.ISO)) {
-                traps.add(ofDays(
-                        Misreading.LEGACY_CALENDAR,
-                        leaf,
-                        Long.MIN_VALUE,
-                        calendar.agreesFromSecond() / SECONDS_PER_DAY - 1));
-            }
-            if (leaf.physical() != Type.INT96) {
-                traps.add(ofSkippedDays(leaf));
-            }
+        if (format == TableSettings.Format.DELTA && countsDays(leaf) && leaf.physical() != Type.INT96) {
+            traps.add(ofSkippedDays(leaf));
         }
         return traps;
     }
@@ -82,9 +90,17 @@ record ValueTrap(Misreading misreading, Test test) {
         return type == null || leaf.repetition() > 0
                 ? List.of()
                 : inTable(format, type, leaf, writer).stream()
-                        .filter(trap -> trap.misreading != Misreading.FAR_INT96
-                                && trap.misreading != Misreading.LEGACY_CALENDAR)
+                        .filter(trap -> !trap.misreading.spoilsFullReads())
                         .toList();
+    }
+
+    private static boolean fitNanoseconds(StoredValues values, int count) {
+        boolean fit = true;
+        for (int i = 0; i < count; i++) {
+            long day = Times.dayOfInt96(values.data, values.offsets[i]);
+            fit &= FIRST_NANO_DAY <= day && day <= LAST_NANO_DAY;
+        }
+        return fit;
     }
 
     private static boolean countsDays(StoredColumn leaf) {

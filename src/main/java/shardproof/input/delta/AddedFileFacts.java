@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import shardproof.common.Json;
 import shardproof.format.FileFault;
+import shardproof.format.Flaw;
 import shardproof.format.Misreading;
 import shardproof.format.TableField;
 import shardproof.input.InputException;
@@ -39,7 +40,7 @@ import tools.jackson.databind.node.MissingNode;
  *
  * @param ofLog the flaws that every file has because of the log's own files
  */
-record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema, List<TableFile.Flaw> ofLog) {
+record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema, List<Flaw> ofLog) {
     private static final ObjectReader STATISTICS =
             Json.MAPPER.reader().with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
     private static final Pattern ZONED = Pattern.compile(".*[T ].*(Z|[+-][0-9:]+)");
@@ -74,12 +75,12 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema, List<TableFile
                 new Statistics(stated.path("minValues"), stated.path("maxValues"), stated.path("nullCount"));
         Long records = count(stated.path("numRecords"));
         List<FieldClaim> claims = new ArrayList<>();
-        List<TableFile.Flaw> flaws = new ArrayList<>(schema.flaws());
+        List<Flaw> flaws = new ArrayList<>(schema.flaws());
         flaws.addAll(ofLog);
         for (TableField column : schema.partitions().values()) {
             Misreading flaw = PartitionSpelling.flawOf(column, add.path("partitionValues"));
             if (flaw != null) {
-                flaws.add(new TableFile.Flaw(column.name(), flaw));
+                flaws.add(new Flaw(column.name(), flaw));
             }
         }
         List<TableField> fields = new ArrayList<>();
@@ -109,7 +110,7 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema, List<TableFile
         }
         for (TableField field : Iterables.concat(schema.binding().fields(), schema.uncompared())) {
             if (!field.storedNames().isEmpty() && !isPartition(field) && lacksBounds(field, statistics, records)) {
-                flaws.add(new TableFile.Flaw(field.name(), Misreading.MISSING_BOUNDS));
+                flaws.add(new Flaw(field.name(), Misreading.MISSING_BOUNDS));
             }
         }
         for (GeneratedPartition generated : schema.generated()) {
@@ -141,7 +142,7 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema, List<TableFile
         return schema.partitions().containsKey(field.storedNames().getFirst());
     }
 
-    private FieldClaim partitionClaim(String path, JsonNode add, TableField field, List<TableFile.Flaw> flaws)
+    private FieldClaim partitionClaim(String path, JsonNode add, TableField field, List<Flaw> flaws)
             throws InputException {
         return FieldClaim.ofPartition(
                 List.of(field.name()), FieldClaim.Partition.IDENTITY, partitionValue(path, add, field, flaws));
@@ -213,7 +214,7 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema, List<TableFile
             Statistics statistics,
             @Nullable Long records,
             List<FieldClaim> claims,
-            List<TableFile.Flaw> flaws) {
+            List<Flaw> flaws) {
         List<String> names = FieldClaim.pathOf(above, field);
         if (field.type() == ColumnType.STRUCT) {
             field.children().forEach(child -> addClaims(child, names, statistics.of(child), records, claims, flaws));
@@ -224,10 +225,10 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema, List<TableFile
         if (field.type() == ColumnType.FLOAT
                 && !onlyNulls
                 && (isNoNumber(statistics.least()) || isNoNumber(statistics.most()))) {
-            flaws.add(new TableFile.Flaw(names.getFirst(), Misreading.BOUND_IS_NO_NUMBER));
+            flaws.add(new Flaw(names.getFirst(), Misreading.BOUND_IS_NO_NUMBER));
         }
         if (isFar(field, above, statistics.least()) || isFar(field, above, statistics.most())) {
-            flaws.add(new TableFile.Flaw(names.getFirst(), Misreading.FAR_BOUND));
+            flaws.add(new Flaw(names.getFirst(), Misreading.FAR_BOUND));
         }
         FieldClaim claim = new FieldClaim(
                 names,
@@ -287,8 +288,7 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema, List<TableFile
         return HEX.formatHex(out.toByteArray());
     }
 
-    private String partitionValue(String path, JsonNode add, TableField field, List<TableFile.Flaw> flaws)
-            throws InputException {
+    private String partitionValue(String path, JsonNode add, TableField field, List<Flaw> flaws) throws InputException {
         String name = field.storedNames().getFirst();
         JsonNode stated = add.path("partitionValues").path(name);
         String text = stated.isNull() ? "" : stated.asString("");
@@ -298,12 +298,12 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema, List<TableFile
         }
         if (text.isEmpty()) {
             if (stated.isString() && (field.type() == ColumnType.STRING || field.type() == ColumnType.BYTES)) {
-                flaws.add(new TableFile.Flaw(field.name(), Misreading.EMPTY_PARTITION));
+                flaws.add(new Flaw(field.name(), Misreading.EMPTY_PARTITION));
             }
             return HEX.formatHex(field.absentValue());
         }
         if (schema.shifted().contains(name) && !ZONED.matcher(text).matches()) {
-            flaws.add(new TableFile.Flaw(field.name(), Misreading.ZONELESS_PARTITION));
+            flaws.add(new Flaw(field.name(), Misreading.ZONELESS_PARTITION));
         }
         try {
             return HEX.formatHex(parse(field, text));

@@ -14,13 +14,13 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import shardproof.format.Flaw;
 import shardproof.format.Misreading;
 import shardproof.format.RowReader;
 import shardproof.format.TableField;
 import shardproof.input.Snapshot;
 import shardproof.input.Split;
 import shardproof.input.table.TableFaults;
-import shardproof.input.table.TableFile;
 import shardproof.input.table.TableFileText;
 import shardproof.input.table.TableFolder;
 import shardproof.input.table.TableInput;
@@ -53,7 +53,7 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
      *
      * @param flaws those of the log as a whole
      */
-    public record Version(long number, long checkpoint, String digest, List<TableFile.Flaw> flaws) {}
+    public record Version(long number, long checkpoint, String digest, List<Flaw> flaws) {}
 
     /**
      * One of {@code shares} runs of the row groups of a checkpoint's file.
@@ -97,20 +97,20 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
     }
 
     /** None if delta-rs is ruled out, since each flaw changes the version of every file. */
-    private List<TableFile.Flaw> flawsOfLog(
+    private List<Flaw> flawsOfLog(
             TableFolder folder, DeltaState state, DeltaSchema.Bound schema, @Nullable CheckpointHint hint)
             throws IOException {
         if (projection.side().notReadBy().contains(QueryEngine.DELTA_RS)) {
             return List.of();
         }
-        List<TableFile.Flaw> flaws = new ArrayList<>();
+        List<Flaw> flaws = new ArrayList<>();
         if (hint != null && hint.fitsOnlySomeOf(state.segment())) {
-            flaws.add(new TableFile.Flaw("", Misreading.TWO_CHECKPOINTS));
+            flaws.add(new Flaw("", Misreading.TWO_CHECKPOINTS));
         }
         Set<JsonNode> removed = schema.partitions().isEmpty() ? Set.of() : state.removedPartitions(folder);
         for (TableField column : schema.partitions().values()) {
             if (removed.stream().anyMatch(values -> PartitionSpelling.failsOnceRemoved(column, values))) {
-                flaws.add(new TableFile.Flaw(column.name(), Misreading.REMOVED_PARTITION));
+                flaws.add(new Flaw(column.name(), Misreading.REMOVED_PARTITION));
             }
         }
         return flaws;

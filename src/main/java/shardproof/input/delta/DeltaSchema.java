@@ -6,9 +6,9 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import shardproof.format.Flaw;
 import shardproof.format.TableBinding;
 import shardproof.format.TableField;
-import shardproof.input.table.TableFile;
 import shardproof.input.table.TableSchema;
 import shardproof.row.ColumnType;
 import tools.jackson.databind.JsonNode;
@@ -37,7 +37,7 @@ final class DeltaSchema extends TableSchema<JsonNode> {
             Set<String> indexed,
             List<TableField> uncompared,
             List<GeneratedPartition> generated,
-            List<TableFile.Flaw> flaws) {}
+            List<Flaw> flaws) {}
 
     DeltaSchema(String path, boolean mapped) {
         super(path);

@@ -17,12 +17,12 @@ import java.util.Optional;
 import java.util.Set;
 import shardproof.common.Json;
 import shardproof.format.FileFault;
+import shardproof.format.Flaw;
 import shardproof.format.Misreading;
 import shardproof.format.TableBinding;
 import shardproof.format.TableField;
 import shardproof.input.InputException;
 import shardproof.input.table.TableFaults;
-import shardproof.input.table.TableFile;
 import shardproof.input.table.TableProjection;
 import shardproof.job.QueryEngine;
 import shardproof.job.TableSettings;
@@ -142,7 +142,7 @@ final class DeltaTable {
             String zone = settings == null ? null : settings.timeZone();
             boolean inUtc = zone != null && ZoneId.of(zone).normalized().equals(ZoneOffset.UTC);
             List<GeneratedPartition> generated = new ArrayList<>();
-            List<TableFile.Flaw> flaws = new ArrayList<>();
+            List<Flaw> flaws = new ArrayList<>();
             if (!projection.side().notReadBy().contains(QueryEngine.SPARK)) {
                 partitions.forEach(
                         column -> Optional.ofNullable(GeneratedPartition.of(fields, columns, column, zone, flaws))
@@ -153,7 +153,7 @@ final class DeltaTable {
             for (JsonNode column : columns) {
                 String name = fields.name(column);
                 if (physicalNames.contains(name) && !name.equals(fields.physicalName(column))) {
-                    flaws.add(new TableFile.Flaw(name, Misreading.REUSED_NAME));
+                    flaws.add(new Flaw(name, Misreading.REUSED_NAME));
                 }
             }
             Map<String, TableField> described = new LinkedHashMap<>();

@@ -9,10 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import shardproof.format.Flaw;
 import shardproof.format.Misreading;
 import shardproof.format.TableField;
 import shardproof.input.table.FieldClaim;
-import shardproof.input.table.TableFile;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -30,11 +30,7 @@ record GeneratedPartition(TableField partition, List<String> base, String transf
      * @param zone that of Spark's sessions, if the job states it
      */
     static @Nullable GeneratedPartition of(
-            DeltaSchema schema,
-            List<JsonNode> columns,
-            JsonNode column,
-            @Nullable String zone,
-            List<TableFile.Flaw> flaws) {
+            DeltaSchema schema, List<JsonNode> columns, JsonNode column, @Nullable String zone, List<Flaw> flaws) {
         String expression =
                 column.path("metadata").path("delta.generationExpression").asString("");
         Generation generation = Generation.parse(expression);
@@ -50,7 +46,7 @@ record GeneratedPartition(TableField partition, List<String> base, String transf
             if (from == null
                     || partition == null
                     || Ascii.toLowerCase(expression).contains("trunc")) {
-                flaws.add(new TableFile.Flaw(name, Misreading.UNKNOWN_GENERATION));
+                flaws.add(new Flaw(name, Misreading.UNKNOWN_GENERATION));
             }
             return null;
         }
@@ -59,7 +55,7 @@ record GeneratedPartition(TableField partition, List<String> base, String transf
         boolean needsZone = generation.kind() == Generation.Kind.TO_INSTANT
                 || (instant && generation.kind() == Generation.Kind.OF_TIME);
         if (needsZone && zone == null) {
-            flaws.add(new TableFile.Flaw(name, Misreading.PARTITION_BY_ZONE));
+            flaws.add(new Flaw(name, Misreading.PARTITION_BY_ZONE));
             return null;
         }
         return new GeneratedPartition(

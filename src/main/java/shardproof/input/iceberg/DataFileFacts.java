@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
+import shardproof.format.Flaw;
 import shardproof.format.Misreading;
 import shardproof.format.TableBinding;
 import shardproof.format.TableField;
@@ -56,7 +57,7 @@ final class DataFileFacts {
             @Nullable Map<Integer, ByteBuffer> lower,
             @Nullable Map<Integer, ByteBuffer> upper,
             Encoder encoder,
-            List<TableFile.Flaw> flaws) {}
+            List<Flaw> flaws) {}
 
     DataFileFacts(TableProjection projection, String path, TableMetadata table) throws InputException {
         this.table = table;
@@ -68,7 +69,7 @@ final class DataFileFacts {
     }
 
     /** pyiceberg holds a filter against the summary of every manifest, even of one without live files. */
-    List<TableFile.Flaw> flawsOf(List<ManifestFile> manifests) {
+    List<Flaw> flawsOf(List<ManifestFile> manifests) {
         Set<String> narrow = new TreeSet<>();
         for (ManifestFile manifest : manifests) {
             PartitionSpec spec = table.spec(manifest.partitionSpecId());
@@ -86,7 +87,7 @@ final class DataFileFacts {
             }
         }
         return narrow.stream()
-                .map(column -> new TableFile.Flaw(column, Misreading.NARROW_SUMMARY))
+                .map(column -> new Flaw(column, Misreading.NARROW_SUMMARY))
                 .toList();
     }
 
@@ -97,8 +98,7 @@ final class DataFileFacts {
     }
 
     /** The file gets the flaws {@code ofTable} besides its own. */
-    TableFile describe(String path, DataFile file, RoaringBitmap deleted, List<TableFile.Flaw> ofTable)
-            throws InputException {
+    TableFile describe(String path, DataFile file, RoaringBitmap deleted, List<Flaw> ofTable) throws InputException {
         List<Long> offsets = file.splitOffsets();
         if (offsets != null && !offsets.isEmpty() && offsets.getFirst() > FIRST_ROW_GROUP_OFFSET) {
             throw InputException.at(
@@ -139,7 +139,7 @@ final class DataFileFacts {
             try {
                 bound.addAll(bind(entry, List.of(field), List.of(), claims));
             } catch (InputException | RuntimeException e) {
-                entry.flaws.add(new TableFile.Flaw(field.name(), Misreading.UNREADABLE_CLAIMS));
+                entry.flaws.add(new Flaw(field.name(), Misreading.UNREADABLE_CLAIMS));
             }
         }
         return Uncompared.of(bound, claims);
@@ -217,7 +217,7 @@ final class DataFileFacts {
                             + " was promoted from a date to a timestamp; have an engine rewrite the file");
         }
         if (isNarrow(type, lower)) {
-            entry.flaws.add(new TableFile.Flaw(names.getFirst(), Misreading.NARROW_BOUNDS));
+            entry.flaws.add(new Flaw(names.getFirst(), Misreading.NARROW_BOUNDS));
         }
         List<FieldClaim.Partition> partitions = new ArrayList<>();
         PartitionSpec spec = entry.spec;
@@ -229,9 +229,9 @@ final class DataFileFacts {
                 partitions.add(
                         new FieldClaim.Partition(partition.transform().toString(), IcebergValues.hex(result, value)));
                 if (value instanceof Double number && Double.compare(number, number.floatValue()) != 0) {
-                    entry.flaws.add(new TableFile.Flaw(names.getFirst(), Misreading.DOUBLE_PARTITION));
+                    entry.flaws.add(new Flaw(names.getFirst(), Misreading.DOUBLE_PARTITION));
                 } else if (value != null && result.typeId() == Type.TypeID.FIXED) {
-                    entry.flaws.add(new TableFile.Flaw(names.getFirst(), Misreading.FIXED_PARTITION));
+                    entry.flaws.add(new Flaw(names.getFirst(), Misreading.FIXED_PARTITION));
                 }
             }
         }

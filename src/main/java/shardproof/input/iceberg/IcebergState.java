@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import shardproof.common.Json;
 import shardproof.format.FileFault;
+import shardproof.format.Flaw;
 import shardproof.input.InputException;
 import shardproof.input.table.TableFaults;
 import shardproof.input.table.TableFile;
@@ -46,7 +47,7 @@ final class IcebergState {
     private final DataFileFacts files;
     private final @Nullable StoredFile manifestList;
     private final List<ManifestFile> manifests;
-    private final List<TableFile.Flaw> flaws;
+    private final List<Flaw> flaws;
     private @Nullable DeleteFiles deletes;
 
     private IcebergState(

@@ -5,16 +5,19 @@ import static shardproof.row.Encoding.HEADER_BYTES;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.ColumnValues;
 import shardproof.format.FileFault;
+import shardproof.format.Flaw;
 import shardproof.format.Misreading;
 import shardproof.format.TableField;
 import shardproof.job.QueryEngine;
@@ -42,7 +45,7 @@ final class ClaimCheck implements ColumnCheck {
     private final Map<Integer, Nulls> nullsByRowGroup = new HashMap<>();
     private final Encoder encoder = new Encoder();
     private final TableSettings.Format format;
-    private final List<QueryEngine> readers;
+    private final Set<Misreading> misreadings = EnumSet.noneOf(Misreading.class);
     private @Nullable FileFault fault;
 
     /** Whether every value within the bounds meets all other claims too. */
@@ -80,7 +83,6 @@ final class ClaimCheck implements ColumnCheck {
             BiFunction<TableField, String, UnaryOperator<byte[]>> transforms) {
         this.column = column;
         this.claim = claim;
-        this.readers = readers;
         format = file.binding().format();
         TableField field = top;
         places = new int[claim.path().size() - 1];
@@ -157,6 +159,13 @@ final class ClaimCheck implements ColumnCheck {
     @Override
     public @Nullable FileFault fault() {
         return fault;
+    }
+
+    /** What misleads an engine, although the claims hold. */
+    List<Flaw> flaws() {
+        return misreadings.stream()
+                .map(each -> new Flaw(String.join(".", claim.path()), each))
+                .toList();
     }
 
     static FileFault readBack(String cause) {
@@ -255,8 +264,8 @@ final class ClaimCheck implements ColumnCheck {
     }
 
     private void require(boolean holds, Misreading misreading) {
-        if (!holds && fault == null && misreading.misleads(readers)) {
-            fault = misreading.fault(readers, String.join(".", claim.path()), "");
+        if (!holds) {
+            misreadings.add(misreading);
         }
     }
 }

@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import shardproof.format.Misreading;
+import shardproof.format.Flaw;
 import shardproof.format.TableBinding;
 import shardproof.input.Split;
 
@@ -29,7 +29,6 @@ public record TableFile(
         @JsonInclude(NON_EMPTY) List<FieldClaim> claims,
         @JsonInclude(NON_EMPTY) List<Flaw> flaws,
         @Nullable Uncompared uncompared) {
-    public record Flaw(String column, Misreading misreading) {}
 
     public TableFile {
         claims = requireNonNullElse(claims, List.of());

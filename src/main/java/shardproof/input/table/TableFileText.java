@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
+import shardproof.format.Flaw;
 import shardproof.format.TableBinding;
 import shardproof.input.Split;
 import shardproof.store.StoredFile;
@@ -72,7 +73,7 @@ public final class TableFileText {
         Long records = null;
         String deleted = null;
         List<FieldClaim> claims = new ArrayList<>();
-        List<TableFile.Flaw> flaws = List.of();
+        List<Flaw> flaws = List.of();
         Uncompared uncompared = null;
         if (rest[0] == ',') {
             rest[0] = '{';
@@ -84,7 +85,7 @@ public final class TableFileText {
                         case "deleted" -> deleted = json.nextStringValue();
                         case "flaws" -> {
                             json.nextToken();
-                            flaws = List.of(json.readValueAs(TableFile.Flaw[].class));
+                            flaws = List.of(json.readValueAs(Flaw[].class));
                         }
                         case "uncompared" -> {
                             json.nextToken();

@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import org.roaringbitmap.RoaringBitmap;
 import shardproof.common.Code;
 import shardproof.format.FileContent;
 import shardproof.format.FileFault;
+import shardproof.format.Flaw;
 import shardproof.format.Misreading;
 import shardproof.format.PathValues;
 import shardproof.format.ReadOptions;
@@ -85,18 +87,19 @@ final class TableRows implements RowSource {
                 .map(column -> fieldOf(column).column())
                 .toList();
         FileFault fault = read.deferredFault();
+        Set<Flaw> warnings = new HashSet<>(read.warnings());
         if (fault == null && !retyped.isEmpty()) {
-            fault = check(bytes, retyped, options.forClaims(ReadOptions.Look.SOME_COLUMNS), groups);
+            fault = check(bytes, retyped, options.forClaims(ReadOptions.Look.SOME_COLUMNS), groups, warnings);
         }
         if (fault == null && uncompared != null && options.archive() && !options.ignoresOthers()) {
-            fault = uncompared.checkUncompared(bytes, options, groups);
+            fault = uncompared.checkUncompared(bytes, options, groups, warnings);
         }
-        return new RowReader.Result(read.rows(), fault);
+        return new RowReader.Result(read.rows(), fault, warnings);
     }
 
     @Override
     public @Nullable FileFault zoneFault(String column, ReadOptions options) {
-        return file.flaws().contains(new TableFile.Flaw(column, Misreading.ZONELESS_PARTITION))
+        return file.flaws().contains(new Flaw(column, Misreading.ZONELESS_PARTITION))
                 ? Misreading.ZONELESS_PARTITION.fault(readers(options), column, "")
                 : null;
     }
@@ -111,27 +114,35 @@ final class TableRows implements RowSource {
     }
 
     private @Nullable FileFault check(
-            FileContent bytes, List<Column> columns, ReadOptions options, RowReader.RowGroups groups) throws FileFault {
+            FileContent bytes,
+            List<Column> columns,
+            ReadOptions options,
+            RowReader.RowGroups groups,
+            Set<Flaw> warnings)
+            throws FileFault {
         try (RowReader reader = new ParquetReader(columns)) {
             RowReader.BatchSink everyColumn = batch -> {
                 for (int column = 0; column < columns.size(); column++) {
                     batch.takeValues(column);
                 }
             };
-            return readAndCheck(bytes, reader, options, groups, everyColumn).deferredFault();
+            RowReader.Result read = readAndCheck(bytes, reader, options, groups, everyColumn);
+            warnings.addAll(read.warnings());
+            return read.deferredFault();
         }
     }
 
     /** The compared rows have been read, so no fault of these columns may keep them from an audit. */
-    private @Nullable FileFault checkUncompared(FileContent bytes, ReadOptions options, RowReader.RowGroups groups)
-            throws FileFault {
+    private @Nullable FileFault checkUncompared(
+            FileContent bytes, ReadOptions options, RowReader.RowGroups groups, Set<Flaw> warnings) throws FileFault {
         FileFault fault;
         try {
             fault = check(
                     bytes,
                     file.binding().fields().stream().map(TableField::column).toList(),
                     options.forClaims(ReadOptions.Look.UNCOMPARED),
-                    groups);
+                    groups,
+                    warnings);
         } catch (FileFault e) {
             if (!e.liesInFile()) {
                 throw e;
@@ -182,13 +193,16 @@ final class TableRows implements RowSource {
         });
         FileFault ofCounts = share.finish(ofClaims);
         FileFault fault = read.deferredFault();
-        for (TableFile.Flaw flaw : file.flaws()) {
-            fault = fault != null ? fault : flaw.misreading().fault(readers, flaw.column(), "");
+        Set<Flaw> warnings = new HashSet<>(read.warnings());
+        List<Flaw> flaws = new ArrayList<>(file.flaws());
+        ofClaims.forEach(check -> flaws.addAll(check.flaws()));
+        for (Flaw flaw : flaws) {
+            fault = fault != null ? fault : flaw.weigh(readers, true, warnings);
         }
         for (ColumnCheck check : checks) {
             fault = fault != null ? fault : check.fault();
         }
-        return new RowReader.Result(read.rows() - live.deletedRows(), fault != null ? fault : ofCounts);
+        return new RowReader.Result(read.rows() - live.deletedRows(), fault != null ? fault : ofCounts, warnings);
     }
 
     private TableField fieldOf(Column column) {

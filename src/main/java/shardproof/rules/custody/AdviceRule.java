@@ -167,7 +167,7 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
                 ? new Judge.Ruling(
                         Verdict.MISMATCH,
                         ruling.code(),
-                        ruling.reason() == null ? ERASED : ruling.reason() + ". Also, " + ERASED,
+                        ruling.also(ERASED).reason(),
                         Sets.union(ruling.kept(), COPIED).immutableCopy(),
                         ruling.keptFor(),
                         null)

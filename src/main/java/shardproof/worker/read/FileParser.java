@@ -2,6 +2,7 @@ package shardproof.worker.read;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -188,7 +189,8 @@ public final class FileParser implements AutoCloseable {
                 left.extent() == null || right.extent() == null
                         ? null
                         : left.extent().plus(right.extent()),
-                secondCounts ? second : first);
+                secondCounts ? second : first,
+                Sets.union(left.warnings(), right.warnings()).immutableCopy());
     }
 
     private Part parse(

@@ -171,7 +171,8 @@ public final class ChunkScan {
                 leftOut.stream().mapToLong(LeftOutRows::nullRows).sum(),
                 unmapped == 0 ? null : new ScanResult.UnmappedRows(unmapped, requireNonNull(context.job.mapSha256())),
                 skipped.stamp(),
-                stored.checksum());
+                stored.checksum(),
+                ScanFaults.warnings(all));
     }
 
     /** Goes by the range's own count of the rows that it has tested. */

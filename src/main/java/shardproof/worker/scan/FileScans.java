@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.format.FileFault;
+import shardproof.format.Flaw;
 import shardproof.input.Split;
 import shardproof.job.FileRole;
 import shardproof.job.ShardRule;
@@ -183,7 +184,8 @@ final class FileScans {
         boolean sound =
                 result.unmapped().isEmpty() || (role.owner() == FileRole.ARCHIVE && context.job.ignoresUnmapped());
         FileRecord record = summary.endFile(serial, sound, fetched.blockChecksums(), deferredFault(file, role, result))
-                .with(LeftOutRows.of(result));
+                .with(LeftOutRows.of(result))
+                .withWarnings(Flaw.withPath(result.warnings(), file.path(), role, context.job));
         faults.findings.read(file, sha256);
         faults.noteUnmapped(file, sound ? Map.of() : result.unmapped());
         int shard = record.shards().size() == 1 ? record.shards().getFirst() : FileEntry.ANY_SHARD;

@@ -1,5 +1,7 @@
 package shardproof.worker.scan;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -7,7 +9,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
+import shardproof.common.ReadWarning;
 import shardproof.common.Refusal;
+import shardproof.format.Flaw;
+import shardproof.job.ShardSet;
 import shardproof.store.StoredFile;
 import shardproof.task.Result;
 import shardproof.task.ScanResult;
@@ -84,5 +89,29 @@ final class ScanFaults {
             }
         }
         return chosen;
+    }
+
+    /** Each flaw with the shards whose rows it concerns. A shard gets only so many columns for each kind of flaw. */
+    static List<ScanResult.Warned> warnings(List<ScannedFile> all) {
+        Map<Flaw, BitSet> shardsByFlaw = new TreeMap<>();
+        for (ScannedFile file : all) {
+            for (Flaw flaw : file.record().warnings()) {
+                file.record().shards().forEach(shardsByFlaw.computeIfAbsent(flaw, _ -> new BitSet())::set);
+            }
+        }
+        Multiset<List<?>> named = HashMultiset.create();
+        List<ScanResult.Warned> warnings = new ArrayList<>();
+        shardsByFlaw.forEach((flaw, shards) -> {
+            List<Integer> kept = new ArrayList<>();
+            shards.stream().forEach(shard -> {
+                if (named.add(List.of(flaw.misreading(), shard), 1) < ReadWarning.MOST_COLUMNS) {
+                    kept.add(shard);
+                }
+            });
+            if (!kept.isEmpty()) {
+                warnings.add(new ScanResult.Warned(flaw, ShardSet.format(kept)));
+            }
+        });
+        return warnings;
     }
 }

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.cli.Result;
 import shardproof.common.Code;
 import shardproof.common.KnownBug;
+import shardproof.format.Misreading;
 import shardproof.input.Inputs;
 import shardproof.job.Job;
 import shardproof.job.QueryEngine;
@@ -82,12 +84,17 @@ class DeltaReadingsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"NULL, 1,", "1, 0, null or NaN", "1, 1, only NULLs"})
-    void aFloatsBoundMayBeNullOnlyWhereItHasNoValue(String value, int nulls, String fault) throws Exception {
+    @CsvSource({"NULL, 1,,", "1, 0,, BOUND_IS_NO_NUMBER", "1, 1, only NULLs,"})
+    void aFloatsBoundMayBeNullOnlyWhereItHasNoValue(String value, int nulls, String fault, Misreading warning)
+            throws Exception {
         job = Inputs.job(delta.folder, "id int", "body float");
         String statistics = "{'numRecords': 1, 'maxValues': {'body': null}, 'nullCount': {'body': " + nulls + "}}";
         commit("'double'", withStatistics(delta.write("SELECT 1 AS id, " + value + "::DOUBLE AS body"), statistics));
-        assertReadsBack(fault);
+        if (fault == null) {
+            assertWarns(warning);
+        } else {
+            assertReadsBack(fault);
+        }
     }
 
     @ParameterizedTest
@@ -192,7 +199,7 @@ class DeltaReadingsTest {
                 job,
                 new SideSettings(null, Map.of("body", "old"), List.of("body"), List.of())
                         .withTable(new TableSettings(TableSettings.Format.DELTA, null, null, null)));
-        assertReadsBack("under its name");
+        assertWarns(Misreading.REUSED_NAME);
         job = Inputs.withArchive(job, job.archiveSettings().withNotReadBy(List.of(QueryEngine.DELTA_RS)));
         assertThat(rows()).singleElement().asString().contains("first");
     }
@@ -211,9 +218,9 @@ class DeltaReadingsTest {
         job = Inputs.withArchive(Inputs.job(delta.folder, "id int"), leavingOut("body"));
         ObjectNode add = delta.write("SELECT 1 AS id");
         delta.commit(protocol(), metadata(COLUMNS, "", ""), withStatistics(add, "{'minValues': {'id': 1}}"));
-        assertReadsBack("none for this");
+        assertWarns(Misreading.MISSING_BOUNDS);
         job = Inputs.inTable(job, TableSettings.Format.DELTA, List.of(QueryEngine.DELTA_RS));
-        assertReadsBack(null);
+        assertWarns(null);
     }
 
     @ParameterizedTest
@@ -324,20 +331,20 @@ class DeltaReadingsTest {
             'a'  | 'maxValues': {'id': 1, 'body': 'a'}               | ``                                      |
             'a'  | 'nullCount': {}                                   | ``                                      |
             NULL | 'maxValues': {'id': 1}, 'nullCount': {'body': 1}  | ``                                      |
-            NULL | 'maxValues': {'id': 1}                            | ``                                      | none for this
-            'a'  | 'minValues': {'id': 1}                            | ``                                      | none for this
-            'a'  | 'minValues': {'id': 1}                            | 'delta.dataSkippingNumIndexedCols': '2' | none for this
+            NULL | 'maxValues': {'id': 1}                            | ``                                      | MISSING_BOUNDS
+            'a'  | 'minValues': {'id': 1}                            | ``                                      | MISSING_BOUNDS
+            'a'  | 'minValues': {'id': 1}                            | 'delta.dataSkippingNumIndexedCols': '2' | MISSING_BOUNDS
             'a'  | 'minValues': {'id': 1}                            | 'delta.dataSkippingNumIndexedCols': '1' |
             'a'  | 'minValues': {'id': 1}                            | 'delta.dataSkippingStatsColumns': 'id'  |
             """)
-    void aFileWithBoundsNeedsThemForEachIndexedColumn(String value, String statistics, String property, String fault)
-            throws Exception {
+    void aFileWithBoundsNeedsThemForEachIndexedColumn(
+            String value, String statistics, String property, Misreading warning) throws Exception {
         ObjectNode add = delta.write("SELECT 1 AS id, " + value + "::VARCHAR AS body");
         delta.commit(
                 protocol(),
                 metadata(COLUMNS, "", property),
                 withStatistics(add, "{'numRecords': 1, " + statistics + "}"));
-        assertReadsBack(fault);
+        assertWarns(warning);
     }
 
     @ParameterizedTest
@@ -475,10 +482,17 @@ class DeltaReadingsTest {
         delta.commit(protocol("typeWidening"), metadata(COLUMNS.replace("'string'", type), "", ""), add);
     }
 
+    /** The table passes, with just this warning or with none. */
+    private void assertWarns(Misreading warning) throws Exception {
+        assertThat(rows()).hasSize(1);
+        assertThat(new Inputs(job, Inputs.LOCAL).warnings(DeltaFolder.input(job)))
+                .isEqualTo(warning == null ? Set.of() : Set.of(warning));
+    }
+
     /** Takes some words of the fault, or null for a sound table. */
     private void assertReadsBack(String fault) throws Exception {
         if (fault == null) {
-            assertThat(rows()).hasSize(1);
+            assertWarns(null);
         } else {
             assertThatThrownBy(this::rows).hasMessageContaining(fault);
             assertThat(refusal()).isEqualTo(Code.READ_BACK);

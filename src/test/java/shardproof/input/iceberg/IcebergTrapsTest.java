@@ -58,6 +58,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.format.LibraryWriter;
+import shardproof.format.Misreading;
 import shardproof.input.Inputs;
 import shardproof.input.Split;
 import shardproof.job.Job;
@@ -394,7 +395,7 @@ class IcebergTrapsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"id", "id_trunc", "id_bucket"})
-    void aWidenedPartitionMayNotKeepItsNarrowSummary(String partition) throws Exception {
+    void aWidenedPartitionsNarrowSummaryGetsAWarning(String partition) throws Exception {
         var schema =
                 new Schema(optional(1, "id", Types.IntegerType.get()), optional(2, "body", Types.StringType.get()));
         PartitionSpec.Builder spec = PartitionSpec.builderFor(schema);
@@ -411,17 +412,17 @@ class IcebergTrapsTest {
         if (partition.equals("id_bucket")) {
             assertThat(rows()).hasSize(1);
         } else {
-            assertMisleadsOnlyPyiceberg("narrower");
+            assertMisleadsOnlyPyicebergsFilters(Misreading.NARROW_SUMMARY);
         }
     }
 
     @Test
-    void aWidenedColumnMayNotKeepItsNarrowBounds() throws Exception {
+    void aWidenedColumnsNarrowBoundsGetAWarning() throws Exception {
         Map<Integer, ByteBuffer> narrow = Map.of(1, Conversions.toByteBuffer(Types.IntegerType.get(), 1));
         iceberg(2)
                 .append(iceberg.write("SELECT 1 AS id, 'b' AS body", IDS, 1)
                         .withMetrics(new Metrics(1L, null, null, null, null, narrow, narrow)));
-        assertMisleadsOnlyPyiceberg("narrower");
+        assertMisleadsOnlyPyicebergsFilters(Misreading.NARROW_BOUNDS);
     }
 
     @ParameterizedTest
@@ -821,6 +822,15 @@ class IcebergTrapsTest {
 
     private static Job leavingOut(Job job, String... columns) {
         return Inputs.withArchive(job, new SideSettings(null, Map.of(), List.of(columns), List.of()));
+    }
+
+    private void assertMisleadsOnlyPyicebergsFilters(Misreading warning) throws Exception {
+        assertThat(rows()).hasSize(1);
+        assertThat(new Inputs(job, Inputs.LOCAL).warnings(IcebergFolder.input(job)))
+                .containsExactly(warning);
+        job = Inputs.inTable(job, TableSettings.Format.ICEBERG, List.of(QueryEngine.PYICEBERG));
+        assertThat(new Inputs(job, Inputs.LOCAL).warnings(IcebergFolder.input(job)))
+                .isEmpty();
     }
 
     private void assertMisleadsOnlyPyiceberg(String cause) throws Exception {

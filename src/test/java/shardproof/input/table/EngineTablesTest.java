@@ -69,15 +69,14 @@ class EngineTablesTest {
 
     private static void assertReadsAs(Job answer, String name) throws Exception {
         Job job = Inputs.job(folder.resolve("tables").resolve(name).toString(), answer.columns());
-        // These have a NaN, a negative decimal as a partition or a changed struct in a list, which delta-rs misreads.
-        if (Set.of("delta_ids", "delta_names", "delta_partitions", "delta_types")
-                .contains(name)) {
+        // These have a negative decimal as a partition or a changed struct in a list, which delta-rs misreads.
+        if (Set.of("delta_names", "delta_partitions").contains(name)) {
             assertThat(new Inputs(job, Inputs.LOCAL).refusal(input(name, job))).isEqualTo(Code.READ_BACK);
             job = Inputs.inTable(job, TableSettings.Format.DELTA, List.of(QueryEngine.DELTA_RS));
         }
-        if (name.equals("iceberg_promotions")) {
-            assertThat(new Inputs(job, Inputs.LOCAL).refusal(input(name, job))).isEqualTo(Code.READ_BACK);
-            job = Inputs.inTable(job, TableSettings.Format.ICEBERG, List.of(QueryEngine.PYICEBERG));
+        // These have a NaN or narrow bounds, which mislead only another engine's filters.
+        if (Set.of("delta_ids", "delta_types", "iceberg_promotions").contains(name)) {
+            assertThat(new Inputs(job, Inputs.LOCAL).warnings(input(name, job))).isNotEmpty();
         }
         Input<?> plain = new FolderInput(new Layout(answer), Inputs.LOCAL::listing);
         assertThat(new Inputs(job, Inputs.LOCAL)

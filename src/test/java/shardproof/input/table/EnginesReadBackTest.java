@@ -27,7 +27,6 @@ import shardproof.input.folder.FolderInput;
 import shardproof.job.Job;
 import shardproof.job.Layout;
 import shardproof.job.QueryEngine;
-import shardproof.job.SideSettings;
 import shardproof.job.TableSettings;
 
 /**
@@ -63,14 +62,28 @@ class EnginesReadBackTest {
 
     @Test
     void theEnginesStillReadAsRecorded() throws Exception {
-        List<String> sample =
-                Lists.partition(tables, EVERY).stream().map(List::getFirst).toList();
+        List<String> warned = misread.stream()
+                .map(EnginesReadBackTest::tableOf)
+                .distinct()
+                .filter(name -> outcome(name, _ -> true) == Outcome.WARNED)
+                .toList();
+        List<String> sample = Stream.concat(
+                        Lists.partition(tables, EVERY).stream().map(List::getFirst), warned.stream())
+                .distinct()
+                .toList();
         for (QueryEngine engine : QueryEngine.values()) {
             Files.write(folder.resolve(engine + ".txt"), sample);
         }
         Set<String> found = new TreeSet<>();
         for (String tool : TOOLS) {
-            run(tool, "read").lines().forEach(line -> found.add(line.replaceFirst(" \".*", "")));
+            for (String line : run(tool, "read").lines().toList()) {
+                String misreading = line.replaceFirst(" \".*", "");
+                found.add(misreading);
+                // A filter is tried only once a scan has given every value.
+                if (warned.contains(tableOf(misreading))) {
+                    assertThat(line).contains("a filter misses");
+                }
+            }
         }
         assertThat(found)
                 .isNotEmpty()
@@ -80,7 +93,7 @@ class EnginesReadBackTest {
     }
 
     @Test
-    void noTablePassesForAnEngineThatMisreadsIt() {
+    void noTablePassesSilentlyForAnEngineThatMisreadsIt() {
         assertThat(tables).containsAll(Lists.transform(misread, EnginesReadBackTest::tableOf));
         assertThat(misread)
                 // Spark has no type for a time of day, whatever the files hold.
@@ -102,26 +115,44 @@ class EnginesReadBackTest {
 
     @ParameterizedTest
     @CsvSource({
-        "iceberg__pyiceberg__any_uuid, PYICEBERG",
         "iceberg__import__codec_brotli, PYICEBERG",
         "delta__spark__last_day, SPARK",
-        "delta__spark__nan, SPARK",
         "delta__deltars__partition_everyday_instant_us, DELTA_RS"
     })
     void aTablePassesOnceTheEngineAtFaultIsRuledOut(String name, QueryEngine reader) {
-        assertThat(passes(name, _ -> true)).isFalse();
+        assertThat(outcome(name, _ -> true)).isEqualTo(Outcome.REFUSED);
         assertThat(passes(name, reader::equals)).isTrue();
     }
 
-    /** Whether the table gives the source's rows without a fault, if only these engines read it. */
+    @ParameterizedTest
+    @CsvSource({
+        "iceberg__pyiceberg__any_uuid, PYICEBERG",
+        "iceberg__spark__partition_everyday_double, SPARK",
+        "delta__spark__nan, SPARK",
+        "delta__spark__skipped_date, DELTA_RS"
+    })
+    void aTableThatMisleadsOnlyAFilterGetsAWarning(String name, QueryEngine reader) {
+        assertThat(outcome(name, _ -> true)).isEqualTo(Outcome.WARNED);
+        assertThat(passes(name, reader::equals)).isTrue();
+    }
+
+    private enum Outcome {
+        SILENT,
+        WARNED,
+        REFUSED
+    }
+
+    /** Whether the table gives the source's rows without a fault or a warning, if only these engines read it. */
     private static boolean passes(String name, Predicate<QueryEngine> reads) {
+        return outcome(name, reads) == Outcome.SILENT;
+    }
+
+    private static Outcome outcome(String name, Predicate<QueryEngine> reads) {
         TableSettings.Format format =
                 name.startsWith("delta") ? TableSettings.Format.DELTA : TableSettings.Format.ICEBERG;
         Path source = folder.resolve("sources").resolve(name);
         try {
-            Job plain = Inputs.withArchive(
-                    Inputs.job(source.toString(), Tables.columns(Tables.load(source.resolve("rows.parquet")))),
-                    SideSettings.NONE.withNotReadBy(List.of(QueryEngine.SPARK)));
+            Job plain = Inputs.job(source.toString(), Tables.columns(Tables.load(source.resolve("rows.parquet"))));
             List<String> meant =
                     new Inputs(plain, Inputs.LOCAL).rows(new FolderInput(new Layout(plain), Inputs.LOCAL::listing));
             Job job = Inputs.inTable(
@@ -129,11 +160,14 @@ class EnginesReadBackTest {
                     format,
                     format.engines().stream().filter(reads.negate()).toList());
             try {
-                return ImmutableMultiset.copyOf(meant)
-                        .equals(ImmutableMultiset.copyOf(new Inputs(job, Inputs.LOCAL)
-                                .rows(ArchiveTable.of(job, Inputs.LOCAL).orElseThrow())));
+                var inputs = new Inputs(job, Inputs.LOCAL);
+                var table = ArchiveTable.of(job, Inputs.LOCAL).orElseThrow();
+                if (!ImmutableMultiset.copyOf(meant).equals(ImmutableMultiset.copyOf(inputs.rows(table)))) {
+                    return Outcome.REFUSED;
+                }
+                return inputs.warnings(table).isEmpty() ? Outcome.SILENT : Outcome.WARNED;
             } catch (FileFault | InputException _) {
-                return false;
+                return Outcome.REFUSED;
             }
         } catch (Exception e) {
             throw new AssertionError(name, e);

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import shardproof.common.Json;
+import shardproof.format.Flaw;
 import shardproof.format.Misreading;
 import shardproof.format.TableBinding;
 import shardproof.format.TableField;
@@ -32,7 +33,7 @@ class TableFileTextTest {
                     count(),
                     oneOf(null, "Oj+/AA==", "A".repeat(40_000)),
                     some(this::claim),
-                    some(() -> new TableFile.Flaw(name(), Misreading.EMPTY_PARTITION)),
+                    some(() -> new Flaw(name(), Misreading.EMPTY_PARTITION)),
                     oneOf(null, new Uncompared(some(this::field), some(this::claim))));
 
             Split split = text.toSplit(TableFolder.named("/t/a", 1), file);

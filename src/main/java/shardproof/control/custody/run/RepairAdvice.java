@@ -80,6 +80,7 @@ public final class RepairAdvice {
             return completedFuture(ruling);
         }
         return byObligations(found, archive, offences)
+                .thenApply(advised -> advised.also(ruling.reason()))
                 .thenApply(advised -> erased.get() ? AdviceRule.afterErasure(advised, offences) : advised);
     }
 
