@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -22,8 +23,12 @@ public final class VectorChoice<K> {
 
     private static final Duration LONGEST_TRIAL = Duration.ofSeconds(10);
 
+    public record Race<K>(K plain, K vector, Function<K, Object> run) {}
+
+    private final K plain;
     private final Supplier<K> vector;
     private final Supplier<Function<K, Object>> sample;
+    private final long bytesBeforeTrial;
     private final AtomicLong bytes = new AtomicLong();
     private volatile K chosen;
     private volatile boolean trying;
@@ -33,6 +38,13 @@ public final class VectorChoice<K> {
      *     branches, since the JVM discards optimised code at a branch that it has not seen.
      */
     public VectorChoice(K plain, Supplier<K> vector, Supplier<Function<K, Object>> sample) {
+        this(plain, vector, sample, BYTES_BEFORE_TRIAL);
+    }
+
+    /** For a kernel that takes longer to earn back its trial. */
+    public VectorChoice(K plain, Supplier<K> vector, Supplier<Function<K, Object>> sample, long bytesBeforeTrial) {
+        this.bytesBeforeTrial = bytesBeforeTrial;
+        this.plain = plain;
         this.chosen = plain;
         this.vector = vector;
         this.sample = sample;
@@ -61,9 +73,9 @@ public final class VectorChoice<K> {
             // kernel.
             Thread.yield();
         }
-        if (bytes.get() < BYTES_BEFORE_TRIAL) {
+        if (bytes.get() < bytesBeforeTrial) {
             long before = bytes.getAndAdd(more);
-            if (before < BYTES_BEFORE_TRIAL && before + more >= BYTES_BEFORE_TRIAL && !Boolean.getBoolean(PLAIN_ONLY)) {
+            if (before < bytesBeforeTrial && before + more >= bytesBeforeTrial && !Boolean.getBoolean(PLAIN_ONLY)) {
                 Thread.ofPlatform().name("vector-trial").daemon().start(this::runTrial);
             }
         }
@@ -73,21 +85,27 @@ public final class VectorChoice<K> {
     void runTrial() {
         trying = true;
         try {
-            race();
+            race().ifPresent(this::decide);
         } finally {
             trying = false;
         }
     }
 
-    private void race() {
+    /** What a trial compares. There is none if this processor's vectors do not suit the kernel. */
+    public Optional<Race<K>> race() {
         loadModule();
         K challenger = vector.get();
-        Function<K, Object> run = sample.get();
+        return challenger.equals(plain) ? Optional.empty() : Optional.of(new Race<>(plain, challenger, sample.get()));
+    }
+
+    private void decide(Race<K> race) {
+        K challenger = race.vector;
+        Function<K, Object> run = race.run;
         long deadline = System.nanoTime() + LONGEST_TRIAL.toNanos();
         long bestPlainNanos = Long.MAX_VALUE;
         while (!challenger.equals(chosen) && System.nanoTime() - deadline < 0) {
             long start = System.nanoTime();
-            Object due = run.apply(chosen);
+            Object due = run.apply(plain);
             long middle = System.nanoTime();
             Object given = run.apply(challenger);
             long nanos = System.nanoTime() - middle;

@@ -6,7 +6,6 @@ import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import com.aayushatharva.brotli4j.Brotli4jLoader;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.airlift.compress.v3.Decompressor;
-import io.airlift.compress.v3.deflate.DeflateDecompressor;
 import io.airlift.compress.v3.lz4.Lz4Decompressor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -42,9 +41,8 @@ public final class Codecs implements AutoCloseable {
     private static final int GZIP_HEADER_BYTES = 10;
     private static final int GZIP_TRAILER_BYTES = 8;
 
+    private final Inflaters inflaters = new Inflaters();
     private @Nullable ZstdDecompressCtx zstd;
-    private @Nullable Decompressor deflate;
-    private @Nullable StrictInflater inflater;
     private @Nullable Decompressor lz4;
     private Supplier<Snappy> snappyKind = SnappyDecoders.CHOICE.get();
     private Snappy snappy = snappyKind.get();
@@ -57,7 +55,7 @@ public final class Codecs implements AutoCloseable {
                 case UNCOMPRESSED -> copy(in, out);
                 case ZSTD -> zstd(in, output, offset, length) == length;
                 case GZIP ->
-                    gzipMember(in, out, body -> libdeflate().decompress(body, out) == length)
+                    gzipMember(in, out, body -> inflaters.inflate(body, output, offset, length))
                             || gzip(in, output, offset, length);
                 case SNAPPY -> snappy().decompress(in, output, offset, length);
                 case LZ4_RAW -> lz4().decompress(in, out) == length;
@@ -162,11 +160,6 @@ public final class Codecs implements AutoCloseable {
         return lz4;
     }
 
-    private Decompressor libdeflate() {
-        deflate = Objects.requireNonNullElseGet(deflate, DeflateDecompressor::create);
-        return deflate;
-    }
-
     /** The decoder in Java is far slower, but runs on any platform. */
     private static boolean nativeBrotli(MemorySegment in, byte[] output, int offset, int length) {
         try {
@@ -182,12 +175,10 @@ public final class Codecs implements AutoCloseable {
     }
 
     private boolean strictGzip(MemorySegment in, byte[] output, int offset, int length) {
-        inflater = Objects.requireNonNullElseGet(inflater, StrictInflater::new);
-        StrictInflater own = inflater;
         return gzipMember(
                 in,
                 MemorySegment.ofArray(output).asSlice(offset, length),
-                body -> own.inflate(body, output, offset, length));
+                body -> inflaters.inflateStrictly(body, output, offset, length));
     }
 
     /** The usual page is one member with a bare header, for which there are faster decoders than the JDK's zlib. */

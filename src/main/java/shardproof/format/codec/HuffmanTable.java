@@ -12,6 +12,8 @@ final class HuffmanTable {
     static final int NUMBER = 1 << 14;
     static final int END = 1 << 13;
 
+    static final int MOST_BITS = 15;
+
     /** Its base is the place of a table for the further bits. */
     private static final int LINK = 1 << 12;
 
@@ -19,7 +21,6 @@ final class HuffmanTable {
     private static final int ROOT_BITS = 9;
 
     private static final int ROOT_ENTRIES = 1 << ROOT_BITS;
-    private static final int MOST_BITS = 15;
     private static final int LINKED_ENTRIES = 1 << (MOST_BITS - ROOT_BITS);
 
     final int[] entries;
@@ -27,8 +28,15 @@ final class HuffmanTable {
     /** Each symbol's entry, without its codeword's length. */
     private final int[] meanings;
 
+    /** The symbols in the order of their codewords, after those that have none. */
+    final int[] sorted;
+
+    /** By a codeword's length, where its symbols end in {@link #sorted}. */
+    final int[] ends = new int[MOST_BITS + 1];
+
     private HuffmanTable(int[] meanings) {
         this.meanings = meanings;
+        sorted = new int[meanings.length];
         entries = new int[ROOT_ENTRIES + meanings.length / 2 * LINKED_ENTRIES];
     }
 
@@ -69,43 +77,63 @@ final class HuffmanTable {
         return (entry >>> Short.SIZE) + (((int) bits & ~(-1 << entry)) >>> (entry >>> Byte.SIZE));
     }
 
+    int meaning(int symbol) {
+        return meanings[symbol];
+    }
+
     /** Takes each symbol's length, and returns false unless the code is complete. */
     boolean build(byte[] lengths, int first, int count) {
-        int[] next = new int[MOST_BITS + 2];
-        for (int symbol = 0; symbol < count; symbol++) {
-            next[lengths[first + symbol] + 1]++;
-        }
-        next[1] = 0;
-        for (int length = 2; length < next.length; length++) {
-            next[length] = (next[length - 1] + next[length]) << 1;
-        }
-        if (next[MOST_BITS + 1] != 2 << MOST_BITS) {
+        if (!sort(lengths, first, count)) {
             return false;
         }
-        Arrays.fill(entries, 0, ROOT_ENTRIES, 0);
-        for (int symbol = 0, used = ROOT_ENTRIES; symbol < count; symbol++) {
-            int length = lengths[first + symbol];
-            int code = Integer.reverse(next[length]++) >>> -length;
-            int entry = meanings[symbol] + (length << Byte.SIZE | length);
-            if (length > ROOT_BITS) {
-                int root = code % ROOT_ENTRIES;
-                if (entries[root] == 0) {
-                    entries[root] = used << Short.SIZE | LINK;
-                    used += LINKED_ENTRIES;
+        int length = 1;
+        int codeword = 0;
+        int at = ends[0];
+        for (; length <= ROOT_BITS; length++, codeword *= 2) {
+            // What the shorter codewords have filled is repeated for the next bit.
+            System.arraycopy(entries, 0, entries, 1 << (length - 1), 1 << (length - 1));
+            for (; at < ends[length]; at++, codeword++) {
+                entries[Integer.reverse(codeword) >>> -length] = entry(at, length);
+            }
+        }
+        for (int root = -1, table = ROOT_ENTRIES - LINKED_ENTRIES; length <= MOST_BITS; length++, codeword *= 2) {
+            for (; at < ends[length]; at++, codeword++) {
+                int bits = Integer.reverse(codeword) >>> -length;
+                if (bits % ROOT_ENTRIES != root) {
+                    root = bits % ROOT_ENTRIES;
+                    table += LINKED_ENTRIES;
+                    entries[root] = table << Short.SIZE | LINK;
                 }
-                int table = entries[root] >>> Short.SIZE;
-                spread(entry, table + code / ROOT_ENTRIES, table + LINKED_ENTRIES, length - ROOT_BITS);
-            } else if (length > 0) {
-                spread(entry, code, ROOT_ENTRIES, length);
+                int entry = entry(at, length);
+                for (int index = bits / ROOT_ENTRIES; index < LINKED_ENTRIES; index += 1 << (length - ROOT_BITS)) {
+                    entries[table + index] = entry;
+                }
             }
         }
         return true;
     }
 
-    private void spread(int entry, int from, int to, int length) {
-        for (int at = from; at < to; at += 1 << length) {
-            entries[at] = entry;
+    /** Returns whether the codewords leave no bits unused, and none is the start of another. */
+    private boolean sort(byte[] lengths, int first, int count) {
+        Arrays.fill(ends, 0);
+        for (int symbol = 0; symbol < count; symbol++) {
+            ends[lengths[first + symbol]]++;
         }
+        int covered = 0;
+        for (int length = 0, start = 0; length <= MOST_BITS; length++) {
+            int symbols = ends[length];
+            covered += length == 0 ? 0 : symbols << (MOST_BITS - length);
+            ends[length] = start;
+            start += symbols;
+        }
+        for (int symbol = 0; symbol < count; symbol++) {
+            sorted[ends[lengths[first + symbol]]++] = symbol;
+        }
+        return covered == 1 << MOST_BITS;
+    }
+
+    private int entry(int rank, int length) {
+        return meanings[sorted[rank]] + (length << Byte.SIZE | length);
     }
 
     private static void putNumbers(int[] meanings, int first, int count, int least, int symbolsPerBit) {

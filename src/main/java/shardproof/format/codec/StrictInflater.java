@@ -12,7 +12,13 @@ import java.util.Arrays;
  * One thread's decoder of DEFLATE (RFC 1951) that takes no stream which zlib refuses. libdeflate is faster, but takes some.
  * This one also declines a few sound streams, so only zlib tells whether one is damaged (journal/other-codecs.md).
  */
-final class StrictInflater {
+sealed class StrictInflater permits LaneInflater {
+    enum Progress {
+        GOING_ON,
+        BLOCK_ENDED,
+        DECLINED
+    }
+
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private static final int[] HEADER_ORDER = {16, 17, 18, 0, 8, 7, 9, 6, 10, 5, 11, 4, 12, 3, 13, 2, 14, 1, 15};
@@ -21,65 +27,91 @@ final class StrictInflater {
     /** More than a block's header takes. */
     private static final int SPARE_BYTES = 1 << 10;
 
-    private final HuffmanTable literals = HuffmanTable.ofLiterals();
-    private final HuffmanTable distances = HuffmanTable.ofDistances();
+    private static final byte[] NO_OUTPUT = {};
+
+    final HuffmanTable literals = HuffmanTable.ofLiterals();
+    final HuffmanTable distances = HuffmanTable.ofDistances();
     private final byte[] lengths = new byte[320];
 
-    /** A piece of the input, from {@link #stageStart} on. */
-    private final byte[] stage = new byte[STAGE_BYTES + SPARE_BYTES];
+    /** A piece of the input, from {@link #stageStart} on. Past the input's end it holds anything. */
+    final byte[] stage;
 
     private long stageStart;
 
-    /** The next bit in the stage. */
-    private int bit;
+    /** So many bytes of the stage are filled, and {@link #SPARE_BYTES} more. */
+    private int stagedBytes;
 
-    private int out;
+    /** The next bit in the stage. */
+    int bit;
+
+    // The page lies from start to end in the output, and has been written up to out.
+    byte[] output = NO_OUTPUT;
+    int start;
+    int out;
+    int end;
+
+    StrictInflater() {
+        this(STAGE_BYTES);
+    }
+
+    StrictInflater(int mostStagedBytes) {
+        stage = new byte[mostStagedBytes + SPARE_BYTES];
+    }
 
     /** Returns whether the whole input gives exactly {@code length} bytes. The output needs {@link Codecs#SLACK_BYTES} more. */
-    boolean inflate(MemorySegment input, byte[] output, int offset, int length) {
+    final boolean inflate(MemorySegment input, byte[] into, int offset, int length) {
+        output = into;
+        start = offset;
+        out = offset;
+        end = offset + length;
+        stageStart = 0;
+        stagedBytes = 0;
+        bit = 0;
         try {
-            return decodeBlocks(input, output, offset, length);
+            return decodeBlocks(input);
         } catch (IndexOutOfBoundsException e) {
             return false;
+        } finally {
+            output = NO_OUTPUT;
         }
     }
 
-    private boolean decodeBlocks(MemorySegment input, byte[] output, int offset, int length) {
-        int end = offset + length;
-        out = offset;
-        stageFrom(input, 0);
+    private boolean decodeBlocks(MemorySegment input) {
         boolean last;
         do {
-            refill(input);
+            if (bit >= stagedBytes * Byte.SIZE) {
+                stage(input, 1);
+            }
             last = take(1) == 1;
             boolean sound = switch (take(2)) {
-                case 0 -> copyStored(input, output, end);
-                case 1 -> useFixedCodes() && decodeBlock(input, output, offset, end);
-                case 2 -> readCodes() && decodeBlock(input, output, offset, end);
+                case 0 -> copyStored(input);
+                case 1 -> useFixedCodes() && decodeBlock(input, last) == Progress.BLOCK_ENDED;
+                case 2 -> readCodes() && decodeBlock(input, last) == Progress.BLOCK_ENDED;
                 default -> false;
             };
             if (!sound) {
                 return false;
             }
         } while (!last);
-        return out == end && stageStart + Math.ceilDiv(bit, Byte.SIZE) == input.byteSize();
+        return out == end && Math.ceilDiv(position(), Byte.SIZE) == input.byteSize();
     }
 
-    private void stageFrom(MemorySegment input, long firstBit) {
-        stageStart = firstBit / Byte.SIZE;
-        bit = (int) (firstBit % Byte.SIZE);
-        int count = (int) Math.min(stage.length, input.byteSize() - stageStart);
+    /** The next bit in the input. */
+    final long position() {
+        return stageStart * Byte.SIZE + bit;
+    }
+
+    /** Fills the stage anew, from the byte of the next bit on. It throws if that lies past the input's end. */
+    final void stage(MemorySegment input, int bytes) {
+        stageStart += bit / Byte.SIZE;
+        bit %= Byte.SIZE;
+        stagedBytes = bytes;
+        int count = (int) Math.min(bytes + SPARE_BYTES, input.byteSize() - stageStart);
         MemorySegment.copy(input, JAVA_BYTE, stageStart, stage, 0, count);
     }
 
-    private void refill(MemorySegment input) {
-        if (bit >= STAGE_BYTES * Byte.SIZE) {
-            stageFrom(input, stageStart * Byte.SIZE + bit);
-        }
-    }
-
     /** At least the next 57 bits. */
-    private static long peek(byte[] bytes, int bit) {
+    static long peek(byte[] bytes, int bit) {
         return (long) WORD.get(bytes, bit >>> 3) >>> (bit & 7);
     }
 
@@ -89,7 +121,7 @@ final class StrictInflater {
         return bits;
     }
 
-    private boolean copyStored(MemorySegment input, byte[] output, int end) {
+    private boolean copyStored(MemorySegment input) {
         take(-bit & 7);
         int length = take(Short.SIZE);
         if ((length ^ take(Short.SIZE)) != 0xffff || length > end - out) {
@@ -140,23 +172,33 @@ final class StrictInflater {
         return true;
     }
 
-    private boolean decodeBlock(MemorySegment input, byte[] output, int start, int end) {
-        int stop = 0;
-        while (stop == 0 && out <= end) {
-            refill(input);
-            stop = decodeSome(output, start, end);
-        }
-        return (stop & HuffmanTable.END) != 0;
+    /** Decodes the rest of a block, whose codes are in {@link #literals} and {@link #distances}. */
+    Progress decodeBlock(MemorySegment input, boolean last) {
+        Progress progress;
+        do {
+            progress = decodeSome(input);
+        } while (progress == Progress.GOING_ON);
+        return progress;
     }
 
-    /** Returns 0 if the block goes on. The calls are short, so that the JVM compiles this early, and not in mid-call. */
-    private int decodeSome(byte[] output, int start, int end) {
+    /** The calls are short, so that the JVM compiles the loop early, and not in mid-call. */
+    final Progress decodeSome(MemorySegment input) {
+        if (bit >= stagedBytes * Byte.SIZE) {
+            stage(input, STAGE_BYTES);
+        }
+        return decodeUntil(Math.min(bit + 4096, stagedBytes * Byte.SIZE));
+    }
+
+    /** Decodes the tokens that start before a bit of the stage. */
+    final Progress decodeUntil(int limit) {
         byte[] bytes = stage;
+        byte[] output = this.output;
         int[] literalEntries = literals.entries;
         int[] distanceEntries = distances.entries;
+        int start = this.start;
+        int end = this.end;
         int read = bit;
         int write = out;
-        int limit = Math.min(read + 4096, STAGE_BYTES * Byte.SIZE);
         int stop = 0;
         long bits = peek(bytes, read);
         int entry = HuffmanTable.find(literalEntries, bits);
@@ -188,7 +230,10 @@ final class StrictInflater {
         }
         bit = read;
         out = write;
-        return stop;
+        if (write > end) {
+            return Progress.DECLINED;
+        }
+        return stop == 0 ? Progress.GOING_ON : (stop & HuffmanTable.END) != 0 ? Progress.BLOCK_ENDED : Progress.DECLINED;
     }
 
     /** Of each word, only the bytes before the overlap count, so a short pattern is doubled until it fills one. */
