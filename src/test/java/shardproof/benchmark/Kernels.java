@@ -19,7 +19,11 @@ import shardproof.common.VectorChoice;
  */
 final class Kernels {
     private static final List<String> HOLDERS = List.of(
-            "format.codec.Inflaters", "format.codec.SnappyDecoders", "format.parquet.Utf8", "row.Copies", "scan.NhKernels");
+            "format.codec.Inflaters",
+            "format.codec.SnappyDecoders",
+            "format.parquet.Utf8",
+            "row.Copies",
+            "scan.NhKernels");
 
     private static final ThreadMXBean THREAD = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     private static final Duration WARM_UP = Duration.ofSeconds(4);

@@ -74,17 +74,19 @@ final class Inflaters {
         return lanes;
     }
 
-    /** Two blocks of short matches and literals, as in text, with a few long and overlapping matches. */
+    /**
+     * Short matches and literals, as in text, with a few long and overlapping matches. A processor would learn the branches
+     * of a smaller sample by heart, which flatters libdeflate.
+     */
     private static Function<Kind, Object> sample() {
         Random random = new Random(0);
-        byte[] content = new byte[120 << 10];
+        byte[] content = new byte[768 << 10];
         for (int at = 0; at < content.length; ) {
             int kind = random.nextInt(500);
             int end = Math.min(content.length, at + (kind < 4 ? random.nextInt(33, 200) : random.nextInt(3, 9)));
             int distance = 1 + random.nextInt(kind < 2 ? 40 : Math.clamp(at, 1, 30_000));
             for (; at < end; at++) {
-                content[at] =
-                        at < 1000 || kind > 440 ? (byte) (random.nextExponential() * 12) : content[at - distance];
+                content[at] = at < 1000 || kind > 440 ? (byte) (random.nextExponential() * 12) : content[at - distance];
             }
         }
         MemorySegment room = Arena.ofAuto().allocate(content.length);

@@ -3,6 +3,8 @@ package shardproof.format.codec;
 import java.io.ByteArrayOutputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -48,6 +50,9 @@ final class SnappyDecoders {
         block.writeBytes(elements.toByteArray());
         MemorySegment stored = MemorySegment.ofArray(block.toByteArray());
         byte[] output = new byte[length + Codecs.SLACK_BYTES];
-        return kind -> Arrays.copyOf(output, kind.get().decompress(stored, output, 0, length) ? length : 0);
+        Map<Supplier<Snappy>, Snappy> decoders = new HashMap<>();
+        return kind -> Arrays.copyOf(
+                output,
+                decoders.computeIfAbsent(kind, Supplier::get).decompress(stored, output, 0, length) ? length : 0);
     }
 }

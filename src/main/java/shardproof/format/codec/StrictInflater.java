@@ -233,7 +233,9 @@ sealed class StrictInflater permits LaneInflater {
         if (write > end) {
             return Progress.DECLINED;
         }
-        return stop == 0 ? Progress.GOING_ON : (stop & HuffmanTable.END) != 0 ? Progress.BLOCK_ENDED : Progress.DECLINED;
+        return stop == 0
+                ? Progress.GOING_ON
+                : (stop & HuffmanTable.END) != 0 ? Progress.BLOCK_ENDED : Progress.DECLINED;
     }
 
     /** Of each word, only the bytes before the overlap count, so a short pattern is doubled until it fills one. */

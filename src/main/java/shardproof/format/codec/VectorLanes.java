@@ -76,10 +76,12 @@ final class VectorLanes {
     private static final ShortVector ONES = ZERO.not();
     private static final ShortVector EVEN = ZERO.addIndex(2);
     private static final ShortVector ODD = EVEN.add(ONE);
-    private static final ShortVector PAIRS_LOW = ZERO.addIndex(1).lanewise(LSHR, 1).add(ZERO.addIndex(1).and(ONE).mul((short) ROW));
+    private static final ShortVector PAIRS_LOW =
+            ZERO.addIndex(1).lanewise(LSHR, 1).add(ZERO.addIndex(1).and(ONE).mul((short) ROW));
     private static final ShortVector PAIRS_HIGH = PAIRS_LOW.add((short) (ROW / 2));
     private static final IntVector INDEXES = IntVector.zero(INTS).addIndex(1);
-    private static final IntVector ZIP_LOW = INDEXES.lanewise(LSHR, 1).add(INDEXES.and(1).mul(TILE));
+    private static final IntVector ZIP_LOW =
+            INDEXES.lanewise(LSHR, 1).add(INDEXES.and(1).mul(TILE));
     private static final IntVector ZIP_HIGH = ZIP_LOW.add(TILE / 2);
 
     final int[] tokens = new int[KEPT + LANES * LANE_INTS];
@@ -147,7 +149,11 @@ final class VectorLanes {
         long waiting = 0;
         for (int lane = 0; lane < LANES; lane += ROW) {
             VectorMask<Short> runs = load(state, PLACE + lane).lt(load(state, LIMIT + lane));
-            waiting |= load(state, USED + lane).compare(GE, (short) LaneCodes.WAIT_BITS).and(runs).toLong() << lane;
+            waiting |= load(state, USED + lane)
+                            .compare(GE, (short) LaneCodes.WAIT_BITS)
+                            .and(runs)
+                            .toLong()
+                    << lane;
         }
         return waiting;
     }
@@ -268,7 +274,9 @@ final class VectorLanes {
             ShortVector second = c1.blend(c2, skip);
             ShortVector third = c2.blend(c3, skip);
             ShortVector rest = bit.not();
-            first.lanewise(LSHR, bit).or(second.add(second).lanewise(LSHL, rest)).intoArray(state, LOW + lane);
+            first.lanewise(LSHR, bit)
+                    .or(second.add(second).lanewise(LSHL, rest))
+                    .intoArray(state, LOW + lane);
             second.lanewise(LSHR, bit).or(third.add(third).lanewise(LSHL, rest)).intoArray(state, HIGH + lane);
         }
     }
@@ -302,14 +310,16 @@ final class VectorLanes {
             ShortVector entry = ifShort.blend(ifLong, low.and(prefix).eq(prefix));
             used = bits.blend(used.add(entry.and((short) 0xff)), isMatch);
             ShortVector place = fromArray(SHORTS, state, PLACE + lane);
-            VectorMask<Short> moves = used.compare(LT, (short) LaneCodes.WAIT_BITS).and(place.lt(fromArray(SHORTS, state, LIMIT + lane)));
+            VectorMask<Short> moves =
+                    used.compare(LT, (short) LaneCodes.WAIT_BITS).and(place.lt(fromArray(SHORTS, state, LIMIT + lane)));
             place.add(used, moves).intoArray(state, PLACE + lane);
             used.intoArray(state, USED + lane);
             ZERO.blend(literal.blend(length, isMatch), moves).intoArray(state, VALUES + row + lane);
 
             ShortVector symbol = entry.lanewise(LSHR, Byte.SIZE);
             bits = symbol.selectFrom(fromArray(SHORTS, codes, LaneCodes.DISTANCE_CODEWORD_BITS));
-            low.lanewise(LSHR, bits).or(high.lanewise(LSHL, bits.neg()))
+            low.lanewise(LSHR, bits)
+                    .or(high.lanewise(LSHL, bits.neg()))
                     .and(symbol.selectFrom(fromArray(SHORTS, codes, LaneCodes.DISTANCE_MASKS)))
                     .add(symbol.selectFrom(fromArray(SHORTS, codes, LaneCodes.DISTANCE_BASES)))
                     .intoArray(state, DISTANCES + row + lane);

@@ -72,9 +72,11 @@ final class VectorTokens {
             IntVector ends = addEarlier(addEarlier(addEarlier(addEarlier(length, 1), 2), 4), 8);
             IntVector target = ends.sub(length).add(write);
             IntVector source = target.sub(distance);
-            write = write.lanewise(ADD, IntVector.broadcast(INTS, INTS.length() - 1).selectFrom(ends));
+            write = write.lanewise(
+                    ADD, IntVector.broadcast(INTS, INTS.length() - 1).selectFrom(ends));
             least = source.min(least);
-            source = source.lanewise(XOR, -1, distance.min(NARROW.length()).lt(length)).blend(staged, isLiteral);
+            source = source.lanewise(XOR, -1, distance.min(NARROW.length()).lt(length))
+                    .blend(staged, isLiteral);
             staged = staged.lanewise(ADD, IntVector.broadcast(INTS, INTS.length()));
             long literals = isLiteral.toLong();
             long copying = token.compare(NE, 0).toLong() & ~(literals & literals << 1);

@@ -32,19 +32,56 @@ final class VectorUtf8 implements Utf8.Kernel {
     private static final int FOLLOWER = LONG | OVERLONG_2 | TWO_FOLLOWERS;
 
     private static final ByteVector FIRST_HIGH = table(
-            LONG, LONG, LONG, LONG, LONG, LONG, LONG, LONG,
-            TWO_FOLLOWERS, TWO_FOLLOWERS, TWO_FOLLOWERS, TWO_FOLLOWERS,
-            SHORT | OVERLONG_2, SHORT, SHORT | OVERLONG_3 | SURROGATE, SHORT | LARGE | FOUR);
+            LONG,
+            LONG,
+            LONG,
+            LONG,
+            LONG,
+            LONG,
+            LONG,
+            LONG,
+            TWO_FOLLOWERS,
+            TWO_FOLLOWERS,
+            TWO_FOLLOWERS,
+            TWO_FOLLOWERS,
+            SHORT | OVERLONG_2,
+            SHORT,
+            SHORT | OVERLONG_3 | SURROGATE,
+            SHORT | LARGE | FOUR);
     private static final ByteVector FIRST_LOW = table(
-            ANY | OVERLONG_3 | OVERLONG_2 | FOUR, ANY | OVERLONG_2, ANY, ANY,
-            ANY | LARGE, BEYOND, BEYOND, BEYOND,
-            BEYOND, BEYOND, BEYOND, BEYOND,
-            BEYOND, BEYOND | SURROGATE, BEYOND, BEYOND);
+            ANY | OVERLONG_3 | OVERLONG_2 | FOUR,
+            ANY | OVERLONG_2,
+            ANY,
+            ANY,
+            ANY | LARGE,
+            BEYOND,
+            BEYOND,
+            BEYOND,
+            BEYOND,
+            BEYOND,
+            BEYOND,
+            BEYOND,
+            BEYOND,
+            BEYOND | SURROGATE,
+            BEYOND,
+            BEYOND);
     private static final ByteVector SECOND_HIGH = table(
-            SHORT, SHORT, SHORT, SHORT, SHORT, SHORT, SHORT, SHORT,
-            FOLLOWER | OVERLONG_3 | FOUR, FOLLOWER | OVERLONG_3 | LARGE,
-            FOLLOWER | SURROGATE | LARGE, FOLLOWER | SURROGATE | LARGE,
-            SHORT, SHORT, SHORT, SHORT);
+            SHORT,
+            SHORT,
+            SHORT,
+            SHORT,
+            SHORT,
+            SHORT,
+            SHORT,
+            SHORT,
+            FOLLOWER | OVERLONG_3 | FOUR,
+            FOLLOWER | OVERLONG_3 | LARGE,
+            FOLLOWER | SURROGATE | LARGE,
+            FOLLOWER | SURROGATE | LARGE,
+            SHORT,
+            SHORT,
+            SHORT,
+            SHORT);
 
     private static final ByteVector BELOW_THREE = table(0xe0 - 0x80);
     private static final ByteVector BELOW_FOUR = table(0xf0 - 0x80);

@@ -39,7 +39,9 @@ final class RandomDeflate {
         boolean fixed = random.nextInt(8) == 0;
         put(fixed ? 1 : 2, 2);
         Code literals = fixed
-                ? new Code(IntStream.range(0, 288).map(s -> s < 144 || s >= 280 ? 8 : s < END ? 9 : 7).toArray())
+                ? new Code(IntStream.range(0, 288)
+                        .map(s -> s < 144 || s >= 280 ? 8 : s < END ? 9 : 7)
+                        .toArray())
                 : randomCode(286, END, 'a');
         Code distances = fixed ? new Code(IntStream.range(0, 32).map(_ -> 5).toArray()) : randomCode(30, 0, 29);
         if (!fixed) {
@@ -95,8 +97,10 @@ final class RandomDeflate {
             }
         }
         Collections.shuffle(leaves, random);
-        List<Integer> order = new ArrayList<>(
-                IntStream.range(0, symbols).filter(s -> s != first && s != second).boxed().toList());
+        List<Integer> order = new ArrayList<>(IntStream.range(0, symbols)
+                .filter(s -> s != first && s != second)
+                .boxed()
+                .toList());
         Collections.shuffle(order, random);
         order.addAll(0, List.of(first, second));
         int[] lengths = new int[symbols];
@@ -123,7 +127,9 @@ final class RandomDeflate {
         Code(int[] lengths) {
             this.lengths = lengths;
             codewords = new int[lengths.length];
-            used = IntStream.range(0, lengths.length).filter(s -> lengths[s] > 0).toArray();
+            used = IntStream.range(0, lengths.length)
+                    .filter(s -> lengths[s] > 0)
+                    .toArray();
             for (int size = 1, next = 0; size <= 15; size++) {
                 for (int symbol : used) {
                     if (lengths[symbol] == size) {

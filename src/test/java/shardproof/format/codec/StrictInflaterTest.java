@@ -145,7 +145,8 @@ class StrictInflaterTest {
         System.arraycopy(GUARD, 0, output, guard, GUARD.length);
         boolean taken = inflater.inflate(MemorySegment.ofArray(stream), output, OFFSET, length);
         assertThat(Arrays.copyOf(output, OFFSET)).isEqualTo(new byte[OFFSET]);
-        assertThat(Arrays.mismatch(output, guard, output.length, GUARD, 0, GUARD.length)).isNegative();
+        assertThat(Arrays.mismatch(output, guard, output.length, GUARD, 0, GUARD.length))
+                .isNegative();
         return taken ? Arrays.copyOfRange(output, OFFSET, OFFSET + length) : null;
     }
 

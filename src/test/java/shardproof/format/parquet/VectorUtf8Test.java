@@ -19,8 +19,8 @@ class VectorUtf8Test {
 
     /** The bytes at which the rules change. */
     private static final int[] EDGES = {
-        0x00, 0x7f, 0x80, 0x8f, 0x90, 0x9f, 0xa0, 0xbf, 0xc0, 0xc1, 0xc2, 0xdf, 0xe0, 0xe1, 0xed, 0xef, 0xf0, 0xf1, 0xf4,
-        0xf5, 0xff
+        0x00, 0x7f, 0x80, 0x8f, 0x90, 0x9f, 0xa0, 0xbf, 0xc0, 0xc1, 0xc2, 0xdf, 0xe0, 0xe1, 0xed, 0xef, 0xf0, 0xf1,
+        0xf4, 0xf5, 0xff
     };
 
     private final Utf8.Kernel kernel;
@@ -50,7 +50,8 @@ class VectorUtf8Test {
         for (int round = 0; round < CASES; round++) {
             StringBuilder characters = new StringBuilder();
             random.ints(random.nextInt(1, 150), 0, 4)
-                    .forEach(size -> characters.appendCodePoint(random.nextInt(new int[] {0x80, 0x800, 0x1_0000, 0x11_0000}[size])));
+                    .forEach(size -> characters.appendCodePoint(
+                            random.nextInt(new int[] {0x80, 0x800, 0x1_0000, 0x11_0000}[size])));
             byte[] text = characters.toString().getBytes(UTF_8);
             assertJudged(text);
             assertJudged(Arrays.copyOf(text, random.nextInt(text.length)));
