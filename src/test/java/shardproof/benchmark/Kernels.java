@@ -1,5 +1,7 @@
 package shardproof.benchmark;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sun.management.ThreadMXBean;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -38,7 +40,8 @@ final class Kernels {
 
     static void main(String[] arguments) throws ReflectiveOperationException {
         if (arguments.length > 0
-                && Main.run(new PrintWriter(Writer.nullWriter()), new PrintWriter(System.err, true), arguments) > 1) {
+                && Main.run(new PrintWriter(Writer.nullWriter()), new PrintWriter(System.err, true, UTF_8), arguments)
+                        > 1) {
             throw new IllegalArgumentException("the command gave no verdict");
         }
         VectorChoice.loadModule();
