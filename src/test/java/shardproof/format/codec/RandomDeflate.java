@@ -67,7 +67,7 @@ final class RandomDeflate {
         put(HEADER_ORDER.length - 4, 4);
         Arrays.stream(HEADER_ORDER).forEach(symbol -> put(symbol < 16 ? 4 : 0, 3));
         IntStream.concat(Arrays.stream(literals.lengths), Arrays.stream(distances.lengths))
-                .forEach(each -> put(Integer.reverse(each) >>> -4, 4));
+                .forEach(each -> put(Integer.reverse(each) >>> 28, 4));
     }
 
     private void writeMatch(Code literals, int symbol, Code distances, int far) {
@@ -133,7 +133,7 @@ final class RandomDeflate {
             for (int size = 1, next = 0; size <= 15; size++) {
                 for (int symbol : used) {
                     if (lengths[symbol] == size) {
-                        codewords[symbol] = Integer.reverse(next) >>> -15;
+                        codewords[symbol] = Integer.reverse(next) >>> 17;
                         Arrays.fill(byBits, next, next + (1 << (15 - size)), symbol);
                         next += 1 << (15 - size);
                     }
