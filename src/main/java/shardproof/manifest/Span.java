@@ -58,6 +58,12 @@ public record Span(String id, int files, String first, String last) {
         return !PathRange.precedes(last, other.first) && !PathRange.precedes(other.last, first);
     }
 
+    /** The same for a range. */
+    public boolean mayOverlap(PathRange range) {
+        return (range.after() == null || !(last.equals(range.after()) || PathRange.precedes(last, range.after())))
+                && (range.upTo() == null || !PathRange.precedes(range.upTo(), first));
+    }
+
     /** False only if none of the files can lie in the folder. */
     public boolean mayHoldFilesOf(String folder) {
         // Otherwise the folder's own name lies within the span.

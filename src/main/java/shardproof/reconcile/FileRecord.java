@@ -6,7 +6,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,7 @@ import shardproof.workstore.Scratch;
  *     subtracted again
  * @param shards those whose compared rows it holds, ascending
  * @param keySums a word for each of those shards: what the file has added to its {@link Summary#keySum}
+ * @param sums the digest of its rows in each of those shards, or nothing if a row is misplaced
  * @param misplaced the first of its misplaced keys
  * @param deferredFault a fault that kept no row from being compared
  * @param warnings what misleads some engine, but refuses nothing
@@ -35,6 +39,7 @@ public record FileRecord(
         boolean sound,
         List<Integer> shards,
         ByteBuffer keySums,
+        ByteBuffer sums,
         FileCells cells,
         BlockChecksums checksums,
         List<MisplacedKey> misplaced,
@@ -49,6 +54,7 @@ public record FileRecord(
                 serial,
                 sound,
                 List.of(),
+                ByteBuffer.allocate(0),
                 ByteBuffer.allocate(0),
                 FileCells.EMPTY,
                 BlockChecksums.NONE,
@@ -65,6 +71,7 @@ public record FileRecord(
                 true,
                 List.of(),
                 ByteBuffer.allocate(0),
+                ByteBuffer.allocate(0),
                 FileCells.EMPTY,
                 checksums,
                 List.of(),
@@ -75,7 +82,7 @@ public record FileRecord(
 
     public FileRecord with(LeftOutRows other) {
         return new FileRecord(
-                serial, sound, shards, keySums, cells, checksums, misplaced, deferredFault, other, warnings);
+                serial, sound, shards, keySums, sums, cells, checksums, misplaced, deferredFault, other, warnings);
     }
 
     public FileRecord withWarnings(Collection<Flaw> flaws) {
@@ -84,12 +91,24 @@ public record FileRecord(
                 sound,
                 shards,
                 keySums,
+                sums,
                 cells,
                 checksums,
                 misplaced,
                 deferredFault,
                 leftOut,
                 List.copyOf(flaws));
+    }
+
+    /** The digest of the file's rows in each shard. Empty if the file has any fault, which only a read can report. */
+    public Optional<Map<Integer, Digest>> digests() {
+        if (!sound || deferredFault != null || (!shards.isEmpty() && !sums.hasRemaining())) {
+            return Optional.empty();
+        }
+        ByteBuffer in = sums.duplicate();
+        Map<Integer, Digest> byShard = new HashMap<>();
+        shards.forEach(shard -> byShard.put(shard, Packer.readDigest(in)));
+        return Optional.of(byShard);
     }
 
     boolean holdsItsDigests() {
@@ -102,7 +121,7 @@ public record FileRecord(
         writeList(records, out, file -> {
             out.count(file.serial).count(file.sound ? 1 : 0);
             writeList(file.shards, out, shard -> out.count(shard));
-            out.sized(file.keySums);
+            out.sized(file.keySums).sized(file.sums);
             out.count(file.cells.detail().ordinal()).sized(file.cells.stored());
             out.sized(file.checksums.stored());
             writeList(file.misplaced, out, key -> key.write(out));
@@ -125,6 +144,7 @@ public record FileRecord(
                         Packer.readInt(in),
                         Packer.readInt(in) == 1,
                         readList(in, () -> Packer.readInt(in)),
+                        Packer.readSized(in),
                         Packer.readSized(in),
                         new FileCells(FileCells.Detail.values()[Packer.readInt(in)], Packer.readSized(in)),
                         new BlockChecksums(Packer.readSized(in)),

@@ -23,6 +23,10 @@ final class Packer {
         return this;
     }
 
+    Packer digest(Digest value) {
+        return count(value.count()).word(value.high()).word(value.low());
+    }
+
     Packer words(long[] values, int count) {
         ByteBuffer room = room(count * Long.BYTES);
         room.asLongBuffer().put(values, 0, count);
@@ -84,6 +88,10 @@ final class Packer {
 
     static int readInt(ByteBuffer stored) {
         return Math.toIntExact(readCount(stored));
+    }
+
+    static Digest readDigest(ByteBuffer stored) {
+        return new Digest(readCount(stored), stored.getLong(), stored.getLong());
     }
 
     static long[] readWords(ByteBuffer stored, int count) {

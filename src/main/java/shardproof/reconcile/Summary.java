@@ -68,6 +68,7 @@ public final class Summary {
     private final @Nullable SpareDigests spare;
     private final BitSet fileShards = new BitSet();
     private final Set<MisplacedKey> fileMisplaced = new LinkedHashSet<>();
+    private boolean fileHasMisplaced;
     private int misplacedRoom = MOST_MISPLACED_KEYS;
     private long digestRoomBytes = CHUNK_DIGEST_BYTES;
     private int fileDigests;
@@ -86,8 +87,21 @@ public final class Summary {
         /** What the current file has added to {@link #keySum}. */
         long fileKeySum;
 
+        /** The digest of the current file's rows. It is no {@link Digest}, since each row may be of another shard. */
+        long fileRows;
+
+        long fileHigh;
+        long fileLow;
+
         /** Whether the table still holds a removed file, and so takes no new rows. See {@link Summary#inherit}. */
         boolean frozen;
+
+        void beginFile() {
+            fileKeySum = 0;
+            fileRows = 0;
+            fileHigh = 0;
+            fileLow = 0;
+        }
 
         void note(MisplacedKey key) {
             if (misplaced.size() < MOST_MISPLACED_KEYS) {
@@ -141,7 +155,8 @@ public final class Summary {
                 bytes / FILE_BYTES_PER_DIGEST, digestRoomBytes > 0 ? MANY_CELLS : FEW_CELLS, Integer.MAX_VALUE);
         failedFileDigests = mayFail ? Integer.MAX_VALUE : Math.max(fileDigests, MANY_CELLS);
         digests.beginFile(Math.max(failedFileDigests, spare != null && spare.hasRoom() ? spare.mostFileCells : 0));
-        fileShards.stream().forEach(number -> shard(number).fileKeySum = 0);
+        fileShards.stream().forEach(number -> shard(number).beginFile());
+        fileHasMisplaced = false;
         fileShards.clear();
         fileMisplaced.clear();
     }
@@ -158,16 +173,25 @@ public final class Summary {
             Shard shard = shard(number);
             fileShards.set(number);
             long keySum = 0;
+            long high = shard.fileHigh;
+            long low = shard.fileLow;
+            int first = row;
             for (; row < size && cells[row] / BUCKETS == number; row++) {
                 keySum += fingerprints[row] + factors;
+                high += hashes[2 * row + 1] + Digest.carry(low, hashes[2 * row]);
+                low += hashes[2 * row];
                 if (!shard.frozen) {
                     shard.table.add(fingerprints[row], hashes[2 * row]);
                 }
             }
             shard.keySum += keySum;
             shard.fileKeySum += keySum;
+            shard.fileRows += row - first;
+            shard.fileHigh = high;
+            shard.fileLow = low;
         }
         if (batch.anyMisplaced()) {
+            fileHasMisplaced = true;
             noteMisplaced(batch);
         }
         addedRows += size;
@@ -190,12 +214,19 @@ public final class Summary {
         digestRoomBytes -= cells.stored().remaining();
         fileMisplaced.forEach(key -> shard(key.shard()).note(key));
         Packer keySums = new Packer();
-        fileShards.stream().forEach(number -> keySums.word(shard(number).fileKeySum));
+        Packer sums = new Packer();
+        fileShards.stream().mapToObj(this::shard).forEach(shard -> {
+            keySums.word(shard.fileKeySum);
+            if (!fileHasMisplaced) {
+                sums.digest(new Digest(shard.fileRows, shard.fileHigh, shard.fileLow));
+            }
+        });
         return new FileRecord(
                 serial,
                 sound,
                 fileShards.stream().boxed().toList(),
                 keySums.content(),
+                sums.content(),
                 cells,
                 checksums,
                 List.copyOf(fileMisplaced),
@@ -285,7 +316,7 @@ public final class Summary {
         // Copies, since a slice would keep the whole of a large read in memory.
         shard.pages.addAll(
                 FileRecord.readList(stored, () -> ByteBuffer.wrap(Packer.toArray(Packer.readSized(stored)))));
-        shard.files = shard.files.plus(new Digest(Packer.readCount(stored), stored.getLong(), stored.getLong()));
+        shard.files = shard.files.plus(Packer.readDigest(stored));
     }
 
     /** Hands over what a scan keeps of each file. That block precedes the shards'. */
@@ -319,7 +350,7 @@ public final class Summary {
                 shard.table.write(bits, out);
                 FileRecord.writeList(List.copyOf(shard.misplaced), out, key -> key.write(out));
                 FileRecord.writeList(shard.pages, out, out::sized);
-                out.count(shard.files.count()).word(shard.files.high()).word(shard.files.low());
+                out.digest(shard.files);
                 sink.accept(new Block(number, out.content()));
             }
         }

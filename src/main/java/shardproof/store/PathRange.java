@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,20 @@ public record PathRange(@Nullable String after, @Nullable String upTo) {
         return compareAt(index, first, second, '/') < 0 && compareAt(index, first, second, -1) < 0;
     }
 
+    /** Whether these ranges follow each other, and hold each path exactly once between them. */
+    public static boolean tile(List<PathRange> ranges) {
+        String after = null;
+        for (PathRange range : ranges.subList(0, Math.max(0, ranges.size() - 1))) {
+            if (!Objects.equals(range.after, after)
+                    || range.upTo == null
+                    || (after != null && !precedes(after, range.upTo))) {
+                return false;
+            }
+            after = range.upTo;
+        }
+        return !ranges.isEmpty() && ranges.getLast().equals(new PathRange(after, null));
+    }
+
     /** Whether the range holds {@code path} in either order. */
     public boolean mayHold(String path) {
         return holds(path, BYTE_ORDER) || holds(path, FOLDER_ORDER);
@@ -46,6 +61,10 @@ public record PathRange(@Nullable String after, @Nullable String upTo) {
     /** Whether the range holds {@code path} in both orders. */
     public boolean surelyHolds(String path) {
         return holds(path, BYTE_ORDER) && holds(path, FOLDER_ORDER);
+    }
+
+    public boolean holdsInByteOrder(String path) {
+        return holds(path, BYTE_ORDER);
     }
 
     /** Whether the range holds {@code path} on a store that lists folder by folder. */

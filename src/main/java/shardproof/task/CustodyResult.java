@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import shardproof.job.SourceTraits;
 import shardproof.reconcile.Digest;
+import shardproof.store.PathRange;
 
 /** How a {@link CustodyTask} ended. */
 public sealed interface CustodyResult extends Result {
@@ -29,6 +30,13 @@ public sealed interface CustodyResult extends Result {
     /** The first few files that were recognized, and whether every file that was looked for has been. */
     @JsonTypeName("recognized")
     record Recognized(List<String> paths, boolean all) implements CustodyResult {}
+
+    /** Ranges that tile a folder. */
+    @JsonTypeName("cuts")
+    record Cuts(List<Cut> all) implements CustodyResult {}
+
+    /** A range, with about how many known files it has. */
+    record Cut(PathRange range, long files) {}
 
     /** {@code whole} is false if a footer could not be read, so that a later look may find otherwise. */
     @JsonTypeName("traits")

@@ -11,6 +11,7 @@ import shardproof.job.Job;
 import shardproof.job.SideSettings;
 import shardproof.manifest.Page;
 import shardproof.manifest.Span;
+import shardproof.store.PathRange;
 import shardproof.store.Place;
 
 /** Follows the files that a certificate or a release covers. */
@@ -103,6 +104,7 @@ public sealed interface CustodyTask<R extends Result> extends Task<R> {
      * @param shardsByNode nodes of that archive, or manifests that stand for them, with the shards that count in each
      * @param archive the job whose archive the folder is; null if each manifest stands for its source instead
      * @param places the names of the folder's store, if they are known. Elsewhere a folder is a namesake, and shows no file.
+     * @param range the paths that this task answers for
      */
     @JsonTypeName("remains")
     record Remains(
@@ -110,8 +112,22 @@ public sealed interface CustodyTask<R extends Result> extends Task<R> {
             String folder,
             Map<String, String> profiles,
             @Nullable Job archive,
-            List<Place> places)
-            implements CustodyTask<CustodyResult.Recognized> {}
+            List<Place> places,
+            PathRange range)
+            implements CustodyTask<CustodyResult.Recognized> {
+        public Remains(
+                SortedMap<String, List<Integer>> shardsByNode,
+                String folder,
+                Map<String, String> profiles,
+                @Nullable Job archive,
+                List<Place> places) {
+            this(shardsByNode, folder, profiles, archive, places, PathRange.ALL);
+        }
+    }
+
+    /** Cuts an archive into ranges for tasks of their own, by the pages of these nodes. It tries to make {@code least} or more. */
+    @JsonTypeName("cut-archive")
+    record CutArchive(List<String> nodes, int least) implements CustodyTask<CustodyResult.Cuts> {}
 
     /**
      * Finds whether a listing differs from an archive's node only in hard links of {@code released} files.

@@ -7,6 +7,7 @@ import shardproof.format.Meanings;
 import shardproof.job.Job;
 import shardproof.manifest.Page;
 import shardproof.reconcile.SourceKeys;
+import shardproof.store.PathRange;
 import shardproof.store.Place;
 
 /** Adds up the rows of some files under the terms of an obligation, which need not be those of the task's job. */
@@ -23,12 +24,10 @@ public sealed interface ProofTask<R extends Result> extends Task<R>
             implements ProofTask<ProofSums>, Kept<ProofSums> {}
 
     /**
-     * Lists any job's archive, and reads one of {@code parts} shares of its files.
+     * Lists a range of any job's archive, and adds up one of {@code parts} shares of its files.
      *
      * @param layout says where the archive lies, and how its files are read
      * @param places the names of its store, if they are known. A worker that finds it elsewhere sees a namesake, and no file.
-     * @param lastProof a node whose unchanged files are left unread if it shows that they hold no row of the shards
-     * @param lastRead a node to whose checksums the unchanged files are held
      */
     @JsonTypeName("sum-listed")
     record SumListed(
@@ -37,11 +36,22 @@ public sealed interface ProofTask<R extends Result> extends Task<R>
             Pick pick,
             List<Integer> shards,
             Without without,
-            @Nullable String lastProof,
-            @Nullable String lastRead,
+            Known known,
+            PathRange range,
             int part,
             int parts)
             implements ProofTask<ProofSums> {}
+
+    /**
+     * What earlier reads have shown of an archive's files.
+     *
+     * @param proofs the nodes of the files in which the wanted rows were last found
+     * @param lastRead a further node. Unchanged files are held to the checksums of all these.
+     * @param catalog segments whose digests were made as the task would make them
+     */
+    record Known(List<String> proofs, @Nullable String lastRead, List<Segment> catalog) {
+        public static final Known NOTHING = new Known(List.of(), null, List.of());
+    }
 
     /**
      * A way of picking and hashing rows.

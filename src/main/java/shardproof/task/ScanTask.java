@@ -34,12 +34,9 @@ public sealed interface ScanTask<R extends Result> extends Task<R> {
      * Lets a scan skip the files that cannot touch the job's range.
      *
      * @param stamp goes into the scan's result
-     * @param earlier the scans whose extents it may believe, the likeliest to know its files first
+     * @param earlier the segments whose extents it may believe, the likeliest to know its files first
      */
-    record Skipping(ExtentStamp stamp, List<EarlierScan> earlier) {}
-
-    /** A scan whose objects lie in the scratch of the job with this id. */
-    record EarlierScan(String jobId, String page, Ref summary) {}
+    record Skipping(ExtentStamp stamp, List<Segment> earlier) {}
 
     /** Reads the local files of some manifest pages again, and names the first few whose bytes have changed under the same version. */
     @JsonTypeName("reread")

@@ -2,6 +2,7 @@ package shardproof.load;
 
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Maps;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -22,6 +24,7 @@ import shardproof.job.FileRole;
 import shardproof.job.SourceTraits;
 import shardproof.job.TopFolders;
 import shardproof.manifest.Page;
+import shardproof.manifest.PageCuts;
 import shardproof.manifest.Span;
 import shardproof.reconcile.Attempt;
 import shardproof.reconcile.Collisions;
@@ -34,6 +37,7 @@ import shardproof.reconcile.RunWriter;
 import shardproof.reconcile.Side;
 import shardproof.reconcile.Slice;
 import shardproof.reconcile.Uniqueness;
+import shardproof.store.PathRange;
 import shardproof.store.Place;
 import shardproof.task.Chunk;
 import shardproof.task.CompareResult;
@@ -95,6 +99,28 @@ record Answers(
 
     Answers(Estate estate, Set<Integer> damaged) {
         this(estate, damaged, new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet(), new ConcurrentSkipListSet<>());
+    }
+
+    /** For another job, whose gate asks about the manifests of this one. */
+    Answers beside(Estate other) {
+        return new Answers(other, Set.of(), pagesByNode, ConcurrentHashMap.newKeySet(), new ConcurrentSkipListSet<>());
+    }
+
+    Set<Page> pagesOf(Collection<String> nodes) {
+        return nodes.stream()
+                .flatMap(node -> pagesByNode.getOrDefault(node, List.of()).stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** How many files it lists. All jobs are of one size. */
+    long files(CustodyTask.Remains task) {
+        return task.range().equals(PathRange.ALL)
+                ? estate.archiveFiles()
+                : pagesOf(task.shardsByNode().keySet()).stream()
+                        .map(Page::span)
+                        .filter(span -> span.mayOverlap(task.range()))
+                        .mapToLong(Span::files)
+                        .sum();
     }
 
     static Digest digest(long count) {
@@ -189,6 +215,10 @@ record Answers(
             case ListingTask.Locate _ ->
                 new ListingResult.Located(
                         Maps.toMap(TopFolders.of(estate.job()).paths(), _ -> Place.AMAZON), Set.of(), Map.of());
+            case CustodyTask.CutArchive task ->
+                new CustodyResult.Cuts(PageCuts.of(pagesOf(task.nodes()), task.least()).entrySet().stream()
+                        .map(cut -> new CustodyResult.Cut(cut.getKey(), cut.getValue()))
+                        .toList());
             case CustodyTask.Remains task -> new CustodyResult.Recognized(List.of(), task.archive() != null);
             case CustodyTask.Recognize _,
                     CustodyTask.Renamed _,

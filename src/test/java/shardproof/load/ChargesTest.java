@@ -55,7 +55,7 @@ class ChargesTest {
     private static final Estate ESTATE = Estate.TARGET.scaledTo(72_000, 6);
 
     private final AtomicLong sent = new AtomicLong();
-    private final InputRequests model = new InputRequests(ESTATE);
+    private final InputRequests model = new InputRequests(new Answers(ESTATE, Set.of()));
 
     @ParameterizedTest
     @ValueSource(strings = {Estate.SOURCE_ROOT, Estate.ARCHIVE_ROOT})

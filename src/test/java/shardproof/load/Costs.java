@@ -1,5 +1,6 @@
 package shardproof.load;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -105,16 +106,17 @@ record Costs(Answers answers, double compression) {
             case ListingTask.Locate _, ProbeTask.Identify _ -> new Cost(0, 0, 0);
             case CustodyTask.FindTables task ->
                 task.node() == null ? onPages(task.pages(), 0) : onPartOf(task.node(), task.part(), task.parts());
-            // No rule covers the archive, so its manifest is not read.
-            // All jobs are of one size, so another job's archive and manifest are as large as this one's.
-            case CustodyTask.Remains _ -> {
-                Cost manifest =
-                        onObjects(1 + pages(estate.archiveFiles()), (long) estate.archiveFiles() * PAGE_LINE_BYTES);
+            case CustodyTask.CutArchive task -> onNodes(task.nodes());
+            case CustodyTask.Remains task -> {
+                long files = answers.files(task);
+                Cost nodes = onNodes(task.shardsByNode().keySet());
+                Cost pages = onObjects(pages(files), files * PAGE_LINE_BYTES);
                 yield new Cost(
-                        manifest.waitSeconds(),
-                        manifest.coreSeconds() + estate.archiveFiles() * LISTED_FILE_CORE_SECONDS,
-                        manifest.workRequests());
+                        nodes.waitSeconds() + pages.waitSeconds(),
+                        nodes.coreSeconds() + pages.coreSeconds() + (double) files * LISTED_FILE_CORE_SECONDS,
+                        nodes.workRequests() + pages.workRequests());
             }
+            // No rule covers the archive, so its manifest is not read.
             case ProbeTask.Expiry _ -> new Cost(0, 0, 0);
             case CustodyTask.Covered task -> onPages(task.pages(), task.now().size());
             case CustodyTask.CountDeletable task ->
@@ -301,6 +303,10 @@ record Costs(Answers answers, double compression) {
                 .mapToObj(all::get)
                 .toList();
         return onObjects(1L + own.size(), 5L * all.size() * NODE_LINE_BYTES + bytes(own));
+    }
+
+    private Cost onNodes(Collection<String> nodes) {
+        return onObjects(nodes.size(), nodes.stream().mapToLong(this::bytes).sum());
     }
 
     private static Cost onPages(List<Page> pages, int listedChunks) {

@@ -141,7 +141,7 @@ final class Fleet implements AutoCloseable {
         if (cost.equals(Costs.Cost.UNKNOWN)) {
             uncharged.add(task.getClass().getSimpleName());
         }
-        InputRequests.Count asked = new InputRequests(costs.answers().estate()).of(task, result);
+        InputRequests.Count asked = new InputRequests(costs.answers()).of(task, result);
         double inputSeconds = (double) asked.inTurn() * Costs.REQUEST_SECONDS;
         double waitSeconds = Math.max(cost.waitSeconds(), queueFor(WORK_STORE, cost.workRequests() / workPrefixes));
         if (task instanceof ListingTask.ListFiles listing) {

@@ -17,7 +17,7 @@ import shardproof.task.Task;
  * The requests that listings and probes would send to an {@link Estate}'s buckets on Amazon, which have no
  * lifecycle rules. A test holds them to those of the real code.
  */
-record InputRequests(Estate estate) {
+record InputRequests(Answers answers) {
     /** The looks above a top folder, for tables and unfinished exports, go out in a few batches. */
     private static final Count ABOVE_ARCHIVE = new Count(6, 2);
 
@@ -42,17 +42,20 @@ record InputRequests(Estate estate) {
             // Each part reads the bucket's rules.
             case ProbeTask.Expiry task ->
                 Count.serial(1).plus(task.looksAround() ? ABOVE_ARCHIVE.plus(ABOVE_SOURCE) : Count.NONE);
-            case CustodyTask.Remains _ -> {
+            case CustodyTask.Remains task -> {
                 // The last key is confirmed, and each bound between two ranges costs a page and two probes.
-                long requests = Costs.pages(estate.archiveFiles()) + 1 + 3L * (estate.archiveFiles() / 10_000);
-                yield new Count(requests, Math.ceilDiv(requests, Costs.REQUESTS_AT_ONCE)).plus(ABOVE_ARCHIVE);
+                long files = answers.files(task);
+                long requests = Costs.pages(files) + 2 + 3 * (files / 8000);
+                // It lists two pages alone, and then ranges of eight pages at once.
+                long inTurn = 4 + 11 * Math.ceilDiv(files, 8000L * Costs.REQUESTS_AT_ONCE);
+                yield new Count(requests, inTurn).plus(task.range().after() == null ? ABOVE_ARCHIVE : Count.NONE);
             }
             default -> Count.NONE;
         };
     }
 
     private Count listing(ListingTask.ListFiles task, ListingResult.Listed listed) {
-        Estate.Side side = estate.side(task.folder());
+        Estate.Side side = answers.estate().side(task.folder());
         PathRange range = task.range();
         Set<String> probed = new HashSet<>(foldersAround(task, range.after()));
         long requests = Costs.pages(Costs.listedFiles(listed));

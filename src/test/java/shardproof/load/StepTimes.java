@@ -172,7 +172,10 @@ final class StepTimes {
                 (double) watch.elapsed().toMillis() / 1000,
                 cost.waitSeconds()
                         + cost.coreSeconds()
-                        + (double) new InputRequests(ESTATE).of(task, result).inTurn() * Costs.REQUEST_SECONDS);
+                        + (double) new InputRequests(costs.answers())
+                                        .of(task, result)
+                                        .inTurn()
+                                * Costs.REQUEST_SECONDS);
         return result;
     }
 

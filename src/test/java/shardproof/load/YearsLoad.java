@@ -85,7 +85,8 @@ final class YearsLoad implements Callable<Integer> {
                         .scaledTo(files / jobs, number == jobs ? liveShards : shards)
                         .asTable("table" + number, number == jobs))
                 .toList();
-        estates.forEach(estate -> costsByJob.put(estate.name(), new Costs(new Answers(estate, Set.of()), 1)));
+        var answers = new Answers(estates.getFirst(), Set.of());
+        estates.forEach(estate -> costsByJob.put(estate.name(), new Costs(answers.beside(estate), 1)));
         Path cluster = Files.createDirectories(folder).resolve("cluster");
         String urls = LocalCluster.up(cluster, new LocalCluster.Options(3, 0, null, Duration.ZERO))
                 .servers();

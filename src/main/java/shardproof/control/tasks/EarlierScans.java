@@ -20,13 +20,13 @@ import shardproof.ledger.JobState;
 import shardproof.ledger.KeptResult;
 import shardproof.ledger.Ledger;
 import shardproof.ledger.Run;
-import shardproof.manifest.Span;
 import shardproof.rules.SkipRule;
 import shardproof.store.Place;
 import shardproof.task.Chunk;
 import shardproof.task.ExtentStamp;
 import shardproof.task.ScanResult;
 import shardproof.task.ScanTask;
+import shardproof.task.Segment;
 
 /**
  * Finds the kept scans, of any job, by which the {@link SkipRule} lets a chunk's scan skip files. The files' extents lie
@@ -56,7 +56,7 @@ final class EarlierScans {
 
         ScanTask.Skipping skipping() {
             return new ScanTask.Skipping(
-                    stamp, scans.stream().map(Known::objects).toList());
+                    stamp, scans.stream().map(Known::segment).toList());
         }
 
         /** A task may wait for hours, and a finding in that time has not reached it. Nor has this offer, if an earlier leader sent it. */
@@ -69,7 +69,7 @@ final class EarlierScans {
     }
 
     /** {@code work} is held so that the ledger need not load it again for each look at the scan. */
-    private record Known(String job, String id, Span span, ScanTask.EarlierScan objects, FinishedWork work) {}
+    private record Known(String job, String id, Segment segment, FinishedWork work) {}
 
     /** Has each job's scans by their first paths. */
     private record Index(ExtentStamp stamp, List<NavigableMap<String, Known>> byJob) {}
@@ -100,7 +100,7 @@ final class EarlierScans {
                         .filter(_ -> skips)
                         .flatMap(byFirst ->
                                 ScanCache.around(chunk.span(), byFirst).limit(MOST_SCANS_A_JOB))
-                        .filter(known -> known.span().mayOverlap(chunk.span()))
+                        .filter(known -> known.segment().span().mayOverlap(chunk.span()))
                         .toList());
     }
 
@@ -159,10 +159,7 @@ final class EarlierScans {
             if (kept.result() instanceof ScanResult.Scanned scan
                     && SkipRule.believes(stamp, scan, reading)
                     && (listed == null || listed.contains(scan.chunk()))) {
-                var objects = new ScanTask.EarlierScan(job.context().id(), scan.page(), scan.summary());
-                byFirst.put(
-                        scan.chunk().span().first(),
-                        new Known(name, id, scan.chunk().span(), objects, work));
+                byFirst.put(scan.chunk().span().first(), new Known(name, id, Segment.of(job.context(), scan), work));
             }
         });
         return ImmutableSortedMap.copyOf(byFirst);
@@ -176,7 +173,7 @@ final class EarlierScans {
         KeptResult kept = ledger.result(known.job(), known.id());
         return kept != null
                 && kept.result() instanceof ScanResult.Scanned scan
-                && scan.page().equals(known.objects().page());
+                && scan.page().equals(known.segment().page());
     }
 
     private static String since(JobState job, String reading) {

@@ -302,7 +302,11 @@ public final class ScanCache {
 
     /** A scan that has ignored no row stays true when the map gains entries. */
     private String keptId(ScanResult.Scanned scan) {
-        String id = idUnderAnyMap(scan.chunk());
+        return keptId(reading(scan.chunk().owner()), scan);
+    }
+
+    static String keptId(String reading, ScanResult.Scanned scan) {
+        String id = Json.sha256(reading, scan.chunk().span().id());
         return scan.unmappedRows() == null
                 ? id
                 : Json.sha256(id, scan.unmappedRows().map());
@@ -313,10 +317,15 @@ public final class ScanCache {
     }
 
     private String idUnderAnyMap(Chunk chunk) {
-        String reading = readings.computeIfAbsent(
-                chunk.owner(),
-                owner -> Json.sha256(JobContext.RESULTS, state.context().id(), state.readingOf(owner)));
-        return Json.sha256(reading, chunk.span().id());
+        return Json.sha256(reading(chunk.owner()), chunk.span().id());
+    }
+
+    private String reading(int owner) {
+        return readings.computeIfAbsent(owner, _ -> readingOf(state, owner));
+    }
+
+    static String readingOf(JobState job, int owner) {
+        return Json.sha256(JobContext.RESULTS, job.context().id(), job.readingOf(owner));
     }
 
     private String partialId(ScanResult.Scanned scan) {

@@ -23,7 +23,8 @@ public final class CustodyRunner {
             case CustodyTask.FindTraits task -> new SourceInspection(context, manifests).traits(task);
             case CustodyTask.FindColumns task -> new SourceInspection(context, manifests).withColumns(task);
             case CustodyTask.FindTables task -> new SourceInspection(context, manifests).tables(task);
-            case CustodyTask.Remains task -> new SameFiles(context, manifests).remains(task);
+            case CustodyTask.Remains task -> new RemainingFiles(context, manifests).run(task);
+            case CustodyTask.CutArchive task -> new RemainingFiles(context, manifests).cut(task);
             case CustodyTask.Renamed task -> new RenamedPages(context, manifests).run(task);
             case CustodyTask.Unexplained task -> new RenamedPages(context, manifests).run(task);
             case CustodyTask.InFolders task -> new RenamedPages(context, manifests).run(task);

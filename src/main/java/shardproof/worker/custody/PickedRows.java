@@ -79,8 +79,13 @@ final class PickedRows implements AutoCloseable {
             }
             throw fault;
         }
-        found.forEach((shard, digest) -> rows.merge(shard, digest, Digest::plus));
         misplaced.addAll(contradicting);
+        return add(file, sha256, encryptionKey, found);
+    }
+
+    /** The same for a file whose digests in the wanted shards are known. */
+    boolean add(StoredFile file, String sha256, @Nullable String encryptionKey, Map<Integer, Digest> found) {
+        found.forEach((shard, digest) -> rows.merge(shard, digest, Digest::plus));
         if (!found.isEmpty()) {
             long count = found.values().stream().mapToLong(Digest::count).sum();
             int shard = found.size() == 1 ? found.keySet().iterator().next() : FileEntry.ANY_SHARD;

@@ -7,7 +7,6 @@ import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -105,19 +104,12 @@ public record ProofRunner(TaskContext context, TaskStores stores, InputReader re
                 excluded.add(entry.path());
             }
         });
-        Set<StoredFile> unrelated = new HashSet<>();
-        if (task.lastProof() != null) {
-            forEachEntry(manifests().pagesOf(task.lastProof(), true), listed, entry -> {
-                if (!holdsRows(entry, task.shards())) {
-                    unrelated.add(entry.file());
-                }
-            });
-        }
         List<StoredFile> files = listed.stream()
                 .filter(picked(task.pick(), task.shards(), listed))
-                .filter(file -> !excluded.contains(file.path()) && !unrelated.contains(file))
+                .filter(file -> !excluded.contains(file.path()))
                 .toList();
-        InputReader.Witness witness = witness(task.lastRead(), files);
+        var known = new KnownFiles(context, manifests(), task, files);
+        InputReader.Witness witness = witness(known);
         long[] twins = marksOf(task.without().twins());
         try (var rows = new PickedRows(context, task.layout(), task.pick().reading(), task.shards());
                 var erased = new SelectedRows(
@@ -126,8 +118,19 @@ public record ProofRunner(TaskContext context, TaskStores stores, InputReader re
                         task.pick().erasing(List.of()),
                         task.pick().erased())) {
             erased.load(null);
+            List<StoredFile> unread = known.offerTo((entry, found) -> {
+                String sha256 = requireNonNull(entry.sha256());
+                if (found.isEmpty() || Arrays.binarySearch(twins, markOf(sha256)) >= 0) {
+                    return true;
+                }
+                // Only a read shows what an erasure takes.
+                return (task.pick().erased().isEmpty()
+                                || !erased.admits(
+                                        (FileRole.Data) input.roleOf(requireNonNull(splits.get(entry.file())))))
+                        && rows.add(entry.file(), sha256, entry.encryptionKey(), found);
+            });
             KeyShares.forEach(task.pick().keys(), context, stores, keys -> {
-                reader.forEachConfirmed(files, StoredFile::physical, witness, (file, fetched) -> {
+                reader.forEachConfirmed(unread, StoredFile::physical, witness, (file, fetched) -> {
                     Split split = requireNonNull(splits.get(file));
                     try {
                         if (fetched.failure() == null && Arrays.binarySearch(twins, markOf(fetched.sha256())) < 0) {
@@ -154,16 +157,7 @@ public record ProofRunner(TaskContext context, TaskStores stores, InputReader re
     }
 
     /** A bad file merely proves nothing here, but the jobs that have verified it must hear of it. */
-    private InputReader.Witness witness(@Nullable String lastRead, List<StoredFile> files) throws IOException {
-        Map<StoredFile, String> earlier = new HashMap<>();
-        if (lastRead != null) {
-            Set<StoredFile> read = Set.copyOf(Lists.transform(files, StoredFile::physical));
-            forEachEntry(manifests().pagesOf(lastRead, true), files, entry -> {
-                if (entry.sha256() != null && read.contains(entry.file().physical())) {
-                    earlier.put(entry.file().physical(), entry.sha256());
-                }
-            });
-        }
+    private InputReader.Witness witness(KnownFiles known) {
         return new InputReader.Witness() {
             @Override
             public void tell(Refusal finding) {
@@ -172,7 +166,7 @@ public record ProofRunner(TaskContext context, TaskStores stores, InputReader re
 
             @Override
             public @Nullable String earlierSha256(StoredFile file) {
-                return earlier.get(file);
+                return known.earlierSha256(file);
             }
         };
     }
@@ -205,11 +199,15 @@ public record ProofRunner(TaskContext context, TaskStores stores, InputReader re
             if (!isAt(context.store, Locations.topFolder(task.layout().archivePath()), task.places())) {
                 return List.of();
             }
-            return archive.select(split -> Optional.of(split)
-                    .filter(_ -> Math.floorMod(split.file().path().hashCode(), task.parts()) == task.part()
-                            && task.without().folders().stream()
-                                    .noneMatch(split.file().path()::startsWith)
-                            && input.roleOf(split) instanceof FileRole.Data));
+            return archive.select(
+                    task.range(),
+                    Lists.transform(
+                            task.known().catalog(), segment -> segment.span().last()),
+                    split -> Optional.of(split)
+                            .filter(_ -> Math.floorMod(split.file().path().hashCode(), task.parts()) == task.part()
+                                    && task.without().folders().stream()
+                                            .noneMatch(split.file().path()::startsWith)
+                                    && input.roleOf(split) instanceof FileRole.Data));
         } catch (IOException e) {
             LoggerFactory.getLogger(ProofRunner.class).debug("The home of an obligation cannot be listed", e);
             return List.of();

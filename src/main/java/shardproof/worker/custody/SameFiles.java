@@ -5,37 +5,22 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.slf4j.LoggerFactory;
-import shardproof.common.Code;
-import shardproof.common.Refusal;
 import shardproof.manifest.Changes;
 import shardproof.manifest.FileEntry;
 import shardproof.manifest.Node;
 import shardproof.manifest.Page;
-import shardproof.store.PathRange;
-import shardproof.store.Store;
-import shardproof.store.StoredFile;
 import shardproof.store.local.LocalVersion;
 import shardproof.task.CustodyResult;
 import shardproof.task.CustodyTask;
 import shardproof.task.CustodyTask.Recognize.By;
-import shardproof.task.Result;
-import shardproof.worker.manifest.ArchiveListing;
 import shardproof.worker.manifest.Manifests;
-import shardproof.worker.runtime.RefusalException;
 import shardproof.worker.runtime.TaskContext;
 import shardproof.workstore.LostObjectException;
 import shardproof.workstore.ReadAhead;
@@ -79,62 +64,6 @@ record SameFiles(TaskContext context, Manifests manifests) {
         }
     }
 
-    /** An archive that cannot be listed shows no file. For a source the task fails, since nobody may be told that its files are gone. */
-    CustodyResult.Recognized remains(CustodyTask.Remains task) throws IOException {
-        Map<Page, Set<Integer>> shardsByPage = new LinkedHashMap<>();
-        for (var node : task.shardsByNode().entrySet()) {
-            pages(List.of(), List.of(node.getKey()), task.archive() != null)
-                    .forEach(page -> shardsByPage
-                            .computeIfAbsent(page, _ -> new HashSet<>(Set.of(FileEntry.ANY_SHARD)))
-                            .addAll(node.getValue()));
-        }
-        for (List<Page> pages : batches(List.copyOf(shardsByPage.keySet()))) {
-            Batch earlier = read(
-                    pages,
-                    (page, entry) ->
-                            Objects.requireNonNull(shardsByPage.get(page)).contains(entry.shard())
-                                    ? LongStream.of(FileIdentities.listed(entry.file()))
-                                    : LongStream.empty());
-            BitSet found = new BitSet();
-            list(task, pages, earlier, found);
-            if (found.cardinality() < earlier.marks().length) {
-                return new CustodyResult.Recognized(List.of(), false);
-            }
-        }
-        return new CustodyResult.Recognized(List.of(), true);
-    }
-
-    private void list(CustodyTask.Remains task, List<Page> pages, Batch earlier, BitSet found) throws IOException {
-        Function<StoredFile, Optional<Integer>> indexOf = file ->
-                Optional.of(earlier.indexOf(FileIdentities.listed(file))).filter(index -> index >= 0);
-        try {
-            Store store = context.store.withProfiles(task.profiles());
-            if (!ProofRunner.isAt(store, task.folder(), task.places())) {
-                if (task.archive() == null) {
-                    throw new RefusalException(Result.Refused.of(new Refusal(
-                            Code.PLACE_DIFFERS, "the workers find " + task.folder() + " in another store")));
-                }
-                return;
-            }
-            if (task.archive() != null) {
-                new ArchiveListing(context, task.archive())
-                        .select(split -> indexOf.apply(split.identity()), pages)
-                        .forEach(found::set);
-                return;
-            }
-            store.listing().visit(task.folder(), PathRange.ALL, file -> {
-                context.counters.listed(1);
-                indexOf.apply(file).ifPresent(found::set);
-                return true;
-            });
-        } catch (IOException e) {
-            if (task.archive() == null) {
-                throw e;
-            }
-            LoggerFactory.getLogger(SameFiles.class).debug("Another job's archive cannot be listed", e);
-        }
-    }
-
     /** The files whose numbers are {@code archived} count only with both the path and the identity of an earlier one. */
     private CustodyResult.Recognized search(CustodyTask.Recognize task, List<Changes.Part> now, BitSet archived)
             throws IOException {
@@ -144,7 +73,7 @@ record SameFiles(TaskContext context, Manifests manifests) {
         for (List<Page> pages : batches(pages(task.pages(), task.nodes(), by == By.CONTENT))) {
             Batch earlier = read(
                     pages,
-                    (_, entry) -> (task.onlyCovered() && !entry.isCovered()) ? LongStream.empty() : marksOf(entry, by));
+                    entry -> (task.onlyCovered() && !entry.isCovered()) ? LongStream.empty() : marksOf(entry, by));
             BitSet found = new BitSet();
             forEach(now, (entry, number) -> {
                 int index = earlier.indexOf(FileIdentities.mark(entry, by));
@@ -169,7 +98,7 @@ record SameFiles(TaskContext context, Manifests manifests) {
     private BitSet filesOf(List<String> archives, List<Changes.Part> now) throws IOException {
         BitSet numbers = new BitSet();
         for (List<Page> pages : batches(pages(List.of(), archives, true))) {
-            Batch archive = read(pages, (_, entry) -> LongStream.of(FileIdentities.mark(entry, By.SAME_FILE)));
+            Batch archive = read(pages, entry -> LongStream.of(FileIdentities.mark(entry, By.SAME_FILE)));
             forEach(now, (entry, number) -> {
                 int index = archive.indexOf(FileIdentities.mark(entry, By.SAME_FILE));
                 if (index >= 0 && isAsOld(entry, archive, index)) {
@@ -250,31 +179,35 @@ record SameFiles(TaskContext context, Manifests manifests) {
         return List.copyOf(pages);
     }
 
-    /** At least one. */
     private List<List<Page>> batches(List<Page> pages) {
+        return batches(pages, context.budgetBytes / FILE_BYTES);
+    }
+
+    /** At least one. */
+    static List<List<Page>> batches(List<Page> pages, long mostFiles) {
         List<List<Page>> batches = new ArrayList<>(List.of(new ArrayList<>()));
-        long bytes = 0;
+        long files = 0;
         for (Page page : pages) {
-            if (bytes >= context.budgetBytes) {
+            if (files >= mostFiles) {
                 batches.add(new ArrayList<>());
-                bytes = 0;
+                files = 0;
             }
             batches.getLast().add(page);
-            bytes += (long) page.span().files() * FILE_BYTES;
+            files += page.span().files();
         }
         return batches;
     }
 
-    private Batch read(List<Page> pages, BiFunction<Page, FileEntry, LongStream> marksOf) throws IOException {
+    private Batch read(List<Page> pages, Function<FileEntry, LongStream> marksOf) throws IOException {
         LongStream.Builder marks = LongStream.builder();
         LongStream.Builder times = LongStream.builder();
         manifests.readAhead(
                 pages,
                 Page::span,
                 page -> manifests.page(page.sha256()),
-                (page, entries) -> entries.stream()
+                (_, entries) -> entries.stream()
                         .filter(entry -> entry.rows() > 0)
-                        .forEach(entry -> marksOf.apply(page, entry).forEach(mark -> {
+                        .forEach(entry -> marksOf.apply(entry).forEach(mark -> {
                             marks.add(mark);
                             times.add(changedNanos(entry));
                         })));

@@ -2,9 +2,10 @@ package shardproof.worker.manifest;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Preconditions;
 import com.google.common.collect.Maps;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,21 +27,16 @@ import shardproof.job.Layout;
 import shardproof.job.Surroundings;
 import shardproof.job.TableFormat;
 import shardproof.job.TableSettings;
-import shardproof.manifest.Page;
 import shardproof.store.FileChangedException;
-import shardproof.store.Listing;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
 import shardproof.worker.runtime.ProgressCounters;
 import shardproof.worker.runtime.TaskContext;
 import shardproof.worker.scan.Target;
-import shardproof.workstore.ReadAhead;
 
 /** A fresh look at any job's archive, from one worker. In a table, only the current snapshot's logical files show. */
 public final class ArchiveListing {
-    private static final int RANGE_FILES = 10_000;
-
     private final Store store;
     private final Job job;
     private final Layout layout;
@@ -72,42 +68,38 @@ public final class ArchiveListing {
     }
 
     /**
-     * What {@code selector} takes of each split, in the order of their paths. A folder that has since become part of a table is
-     * refused, because the table may have deleted rows and left their files.
+     * What a thread-safe {@code selector} takes of each split in a range, in the order of their paths. A folder that has since become
+     * part of a table is refused, because the table may have deleted rows and left their files.
+     *
+     * @param range all of a table
+     * @param known some paths of an earlier listing, at which a remote folder is cut so that it is listed sooner
      */
-    public <T> List<T> select(Function<Split, Optional<T>> selector) throws IOException {
-        return select(selector, List.of());
-    }
-
-    /** The same for a thread-safe {@code selector}. A remote folder is listed in many ranges at once, which the pages of an earlier manifest bound. */
-    public <T> List<T> select(Function<Split, Optional<T>> selector, List<Page> earlier) throws IOException {
+    public <T> List<T> select(PathRange range, Collection<String> known, Function<Split, Optional<T>> selector)
+            throws IOException {
         Function<Split, Optional<T>> counted = split -> {
             counters.listed(1);
             return selector.apply(split);
         };
         if (table != null) {
+            Preconditions.checkArgument(range.equals(PathRange.ALL), "a table is planned whole");
             return table.select(counted);
         }
-        List<T> selected = new ArrayList<>();
-        List<String> tableFiles =
-                new CopyOnWriteArrayList<>(new Surroundings(store, job.profiles(), layout.archiveRoot()).tableFiles());
-        Listing listing = store.listing();
-        ReadAhead.forPath(layout.archiveRoot())
-                .forEach(
-                        ranges(earlier),
-                        _ -> 0,
-                        range -> {
-                            List<T> own = new ArrayList<>();
-                            listing.visit(layout.archiveRoot(), range, file -> {
-                                counted.apply(Split.of(file)).ifPresent(own::add);
-                                if (TableFormat.of(file.path()) != null) {
-                                    tableFiles.add(file.path());
-                                }
-                                return tableFiles.isEmpty();
-                            });
-                            return own;
+        List<String> tableFiles = new CopyOnWriteArrayList<>(
+                range.after() == null
+                        ? new Surroundings(store, job.profiles(), layout.archiveRoot()).tableFiles()
+                        : List.of());
+        List<T> selected = new ParallelListing<>(
+                        store.listing(),
+                        layout.archiveRoot(),
+                        known,
+                        file -> {
+                            if (TableFormat.of(file.path()) != null) {
+                                tableFiles.add(file.path());
+                            }
+                            return counted.apply(Split.of(file));
                         },
-                        (_, own) -> selected.addAll(own));
+                        tableFiles::isEmpty)
+                .select(range);
         if (!tableFiles.isEmpty()) {
             String path = tableFiles.getFirst();
             throw InputException.at(
@@ -118,35 +110,20 @@ public final class ArchiveListing {
         return selected;
     }
 
-    /** Ranges that tile the whole folder. */
-    static List<PathRange> ranges(List<Page> pages) {
-        List<PathRange> ranges = new ArrayList<>();
-        String after = null;
-        long files = 0;
-        for (Page page : pages) {
-            files += page.span().files();
-            if (files >= RANGE_FILES
-                    && (after == null || PathRange.precedes(after, page.span().last()))) {
-                ranges.add(new PathRange(after, page.span().last()));
-                after = page.span().last();
-                files = 0;
-            }
-        }
-        ranges.add(new PathRange(after, null));
-        return ranges;
-    }
-
     /** Scanned files, in this listing's columns. Those of a table must still be there, with the same rows deleted. */
     public List<Target> bind(List<Target> targets) throws IOException {
         if (table == null) {
             return targets;
         }
         Map<StoredFile, Target> scanned = Maps.uniqueIndex(targets, Target::file);
-        List<Target> bound = select(split -> Optional.ofNullable(scanned.get(split.file()))
-                .filter(target -> Objects.equals(
-                        TableFile.of(target.split()).deleted(),
-                        TableFile.of(split).deleted()))
-                .map(target -> new Target(target.page(), target.scanned(), split, target.wantedRows())));
+        List<Target> bound = select(
+                PathRange.ALL,
+                List.of(),
+                split -> Optional.ofNullable(scanned.get(split.file()))
+                        .filter(target -> Objects.equals(
+                                TableFile.of(target.split()).deleted(),
+                                TableFile.of(split).deleted()))
+                        .map(target -> new Target(target.page(), target.scanned(), split, target.wantedRows())));
         if (bound.size() < targets.size()) {
             throw new FileChangedException(layout.archiveRoot());
         }

@@ -17,9 +17,8 @@ import shardproof.scan.Extent;
 import shardproof.store.StoredFile;
 import shardproof.task.ExtentStamp;
 import shardproof.task.ScanTask;
+import shardproof.task.Segment;
 import shardproof.worker.runtime.TaskContext;
-import shardproof.workstore.LostObjectException;
-import shardproof.workstore.Scratch;
 
 /**
  * The files of a chunk that an earlier scan has found sound at this very version, with no row that the job's range could
@@ -44,11 +43,11 @@ final class SkippedFiles {
         // One wrong bound, or one wrong test, must not skip a file.
         List<RangeBounds> range = List.of(context.rangeBounds(), context.rangeBounds());
         Set<StoredFile> unknown = new HashSet<>(files);
-        for (ScanTask.EarlierScan scan : skipping.earlier()) {
+        for (Segment segment : skipping.earlier()) {
             if (unknown.isEmpty()) {
                 return;
             }
-            for (ScannedFile file : filesOf(scan, context)) {
+            for (ScannedFile file : ScannedFile.inCatalog(segment, context)) {
                 if (unknown.remove(file.entry().file())) {
                     keepIfOutside(file, range);
                 }
@@ -91,18 +90,6 @@ final class SkippedFiles {
                 && range.stream().allMatch(extent::misses)) {
             outside.put(
                     file.entry().file(), new Known(sha256, record.checksums().copy(), extent));
-        }
-    }
-
-    /** The other job may have swept its scan by now, which only costs a read. */
-    private static List<ScannedFile> filesOf(ScanTask.EarlierScan scan, TaskContext context) throws IOException {
-        Scratch scratch = context.scratchOf(scan.jobId());
-        try {
-            return ScannedFile.of(
-                    ScanPages.ofAnyJob(context.evidence, scratch, scan.page()),
-                    FileRecord.read(scratch.open(scan.summary())));
-        } catch (LostObjectException e) {
-            return List.of();
         }
     }
 }

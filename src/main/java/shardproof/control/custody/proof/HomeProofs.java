@@ -190,7 +190,13 @@ public final class HomeProofs {
                     List<Place> places = new PlaceRule(layout, pin).of(FileRole.ARCHIVE);
                     var look =
                             SecondLook.at(session, new StoreRule.Side(home.folder(), places), layout.archiveSettings());
-                    var files = new ListedFiles(session, layout, places, here, look);
+                    var files = new ListedFiles(
+                            session,
+                            layout,
+                            places,
+                            here,
+                            look,
+                            group.stream().allMatch(owed -> owed.state() == Obligation.State.PROVED));
                     var prover = new Prover(records, OpenErasures.of(custodyOf(group.getFirst()))).allowingUnbegun();
                     return prover.byUnchangedFiles(files, record -> byVersions && !doubted.contains(record.id()))
                             .thenCompose(done ->

@@ -3,13 +3,18 @@ package shardproof.control.custody.proof;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +23,20 @@ import shardproof.common.Refusal;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.runtime.TaskFailures;
+import shardproof.control.tasks.Catalog;
 import shardproof.control.tasks.SecondLook;
 import shardproof.control.tasks.Session;
+import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Locations;
+import shardproof.ledger.JobState;
+import shardproof.manifest.PageCuts;
 import shardproof.rules.Decision;
+import shardproof.rules.PlaceRule;
 import shardproof.rules.custody.Provable;
+import shardproof.store.PathRange;
 import shardproof.store.Place;
+import shardproof.task.CustodyResult;
 import shardproof.task.CustodyTask;
 import shardproof.task.ProofSums;
 import shardproof.task.ProofTask;
@@ -36,13 +48,23 @@ import shardproof.task.Result;
  * @param layout says where the archive lies, and how its files are read
  * @param places the names of its store; empty if it was never pinned
  * @param look says whether a second worker must find the same
+ * @param mayUseCatalog false if every file has to be read
  */
-record ListedFiles(Session session, Job layout, List<Place> places, ProofTask.Without without, SecondLook look)
+record ListedFiles(
+        Session session,
+        Job layout,
+        List<Place> places,
+        ProofTask.Without without,
+        SecondLook look,
+        boolean mayUseCatalog)
         implements SearchedFiles {
-    /** Each part lists the whole archive, so only one with many rows is read in several. */
+    /** One task reads about so many rows. */
     private static final long PART_ROWS = 20_000_000;
 
     private static final int MOST_PARTS = 64;
+
+    /** Fewer pages are too few files to be worth a task that cuts them. */
+    private static final int LEAST_CUT_PAGES = 64;
 
     /** One listing answers for all records together. */
     @Override
@@ -57,10 +79,16 @@ record ListedFiles(Session session, Job layout, List<Place> places, ProofTask.Wi
         if (known.isEmpty()) {
             return completedFuture(Set.of());
         }
-        var task = new CustodyTask.Remains(shardsByNode, folder(), layout.profiles(), layout, places);
         return TaskFailures.ignore(
-                look.run(task, first -> first.all(), (_, second) -> second)
-                        .thenApply(found -> found.all()
+                cut(known, 1)
+                        .thenCompose(cuts -> Futures.each(
+                                cuts,
+                                cut -> look.run(
+                                        new CustodyTask.Remains(
+                                                shardsByNode, folder(), layout.profiles(), layout, places, cut.range()),
+                                        first -> first.all(),
+                                        (_, second) -> second)))
+                        .thenApply(found -> found.stream().allMatch(CustodyResult.Recognized::all)
                                 ? known.stream().map(Provable::id).collect(Collectors.toSet())
                                 : Set.<String>of()),
                 Set.of());
@@ -86,40 +114,104 @@ record ListedFiles(Session session, Job layout, List<Place> places, ProofTask.Wi
 
     @Override
     public CompletableFuture<ProofSums> sum(ProofTask.Pick pick, List<Provable> records) {
-        List<@Nullable String> nodes = records.stream()
-                .<@Nullable String>map(record -> record.home().node())
-                .distinct()
-                .toList();
-        String lastProof = nodes.size() == 1 ? nodes.getFirst() : null;
-        String lastRead = Stream.concat(
-                        Stream.ofNullable(session.ledger.find(layout.name()))
-                                .flatMap(job -> job.standing().stream())
-                                .map(Decision.Basis::archiveNode),
-                        nodes.stream().flatMap(Stream::ofNullable))
+        List<String> proofs = nodesOf(records);
+        JobState owner = session.ledger.find(layout.name());
+        String lastRead = Stream.ofNullable(owner)
+                .flatMap(job -> job.standing().stream())
+                .map(Decision.Basis::archiveNode)
                 .findFirst()
                 .orElse(null);
+        boolean allProved = records.stream().allMatch(record -> record.home().node() != null);
         // The manifests may be lost, and the digest decides without them.
-        return sum(pick, records, lastProof, lastRead)
+        return catalogFor(pick, owner)
+                .thenCompose(catalog -> sum(
+                        pick,
+                        records,
+                        range -> new ProofTask.Known(
+                                allProved || proofs.size() > 1 ? proofs : List.of(),
+                                lastRead != null ? lastRead : Iterables.getFirst(proofs, null),
+                                catalog.in(range))))
                 .exceptionallyCompose(failure -> TaskFailures.ignore(
-                        lastRead == null ? CompletableFuture.failedFuture(failure) : sum(pick, records, null, null),
+                        lastRead == null && proofs.isEmpty()
+                                ? CompletableFuture.failedFuture(failure)
+                                : sum(pick, records, _ -> ProofTask.Known.NOTHING),
                         ProofSums.NONE));
     }
 
+    /** Each job hashes with a key and terms of its own, so only the digests of the job whose rows these are can serve. */
+    private CompletableFuture<Catalog> catalogFor(ProofTask.Pick pick, @Nullable JobState owner) {
+        return mayUseCatalog
+                        && owner != null
+                        && pick.keys() == null
+                        && owner.job().equals(layout)
+                        && new PlaceRule(layout, owner.pins())
+                                .of(FileRole.ARCHIVE)
+                                .equals(places)
+                        && pick.reading()
+                                .equals(new Readings(layout)
+                                        .scanned(owner.terms(), owner.context().hashKey()))
+                ? session.offLoop(() -> Catalog.of(session.ledger, owner))
+                : completedFuture(Catalog.NONE);
+    }
+
     private CompletableFuture<ProofSums> sum(
-            ProofTask.Pick pick, List<Provable> records, @Nullable String lastProof, @Nullable String lastRead) {
+            ProofTask.Pick pick, List<Provable> records, Function<PathRange, ProofTask.Known> known) {
         long rows = records.stream()
                 .mapToLong(record -> Objects.requireNonNull(record.digest()).count())
                 .sum();
-        int parts = Math.clamp(rows / PART_ROWS, 1, MOST_PARTS);
+        int least = Math.clamp(rows / PART_ROWS, 1, MOST_PARTS);
         List<Integer> shards = SearchedFiles.shardsOf(records);
-        return Futures.each(
-                        ContiguousSet.closedOpen(0, parts),
-                        part -> look.run(
-                                new ProofTask.SumListed(
-                                        layout, places, pick, shards, without, lastProof, lastRead, part, parts),
-                                _ -> true,
-                                ListedFiles::agreed))
+        return cut(records, least)
+                .thenCompose(cuts -> Futures.each(cuts, cut -> {
+                    ProofTask.Known inRange = known.apply(cut.range());
+                    // Each part lists the whole range, so one has several only if it could not be cut.
+                    int parts = Math.clamp(
+                            Math.max(least / cuts.size(), cut.files() / PageCuts.RANGE_FILES), 1, MOST_PARTS);
+                    return Futures.each(
+                                    ContiguousSet.closedOpen(0, parts),
+                                    part -> look.run(
+                                            new ProofTask.SumListed(
+                                                    layout,
+                                                    places,
+                                                    pick,
+                                                    shards,
+                                                    without,
+                                                    inRange,
+                                                    cut.range(),
+                                                    part,
+                                                    parts),
+                                            _ -> true,
+                                            ListedFiles::agreed))
+                            .thenApply(ProofSums::of);
+                }))
                 .thenApply(ProofSums::of);
+    }
+
+    /** Ranges that tile the archive, whatever the worker has answered. */
+    private CompletableFuture<List<CustodyResult.Cut>> cut(List<Provable> records, int least) {
+        List<CustodyResult.Cut> whole = List.of(new CustodyResult.Cut(PathRange.ALL, 0));
+        Map<String, Integer> pages = new HashMap<>();
+        records.forEach(record -> pages.put(
+                record.home().node(),
+                record.basis() == null ? 1 : record.basis().archivePages()));
+        if (layout.archiveSettings().table() != null
+                || (least == 1
+                        && pages.values().stream().mapToLong(each -> each).sum() < LEAST_CUT_PAGES)) {
+            return completedFuture(whole);
+        }
+        return TaskFailures.ignore(
+                session.run(new CustodyTask.CutArchive(nodesOf(records), least))
+                        .thenApply(cuts -> PathRange.tile(Lists.transform(cuts.all(), CustodyResult.Cut::range))
+                                ? cuts.all()
+                                : whole),
+                whole);
+    }
+
+    private static List<String> nodesOf(List<Provable> records) {
+        return records.stream()
+                .flatMap(record -> Stream.ofNullable(record.home().node()))
+                .distinct()
+                .toList();
     }
 
     /** Sums on which two workers differ prove nothing. */
