@@ -221,6 +221,10 @@ sealed interface Bounds {
         public boolean contains(StoredValues values, int count) {
             long low = min == null ? Long.MIN_VALUE : nearestLong(min);
             long high = max == null ? Long.MAX_VALUE : nearestLong(max);
+            // A bound beyond 64 bits lies outside its nearest number, and on the wrong side it admits none.
+            if (low < Long.MAX_VALUE && high > Long.MIN_VALUE && values.narrowDecimals(count)) {
+                return new Integers(low, high, 0).contains(values, count);
+            }
             for (int i = 0; i < count; i++) {
                 int offset = values.offsets[i];
                 int length = values.lengths[i];

@@ -19,9 +19,6 @@ final class ChunkCheck {
     /** A page tries its bounds on the whole dictionary if it has this many rows for each entry. */
     private static final int LEAST_ROWS_PER_ENTRY = 4;
 
-    /** With this many, it looks for an exact bound by its index. */
-    private static final int LEAST_ROWS_PER_SEARCHED_ENTRY = 16;
-
     private enum Check {
         PRECISION("a decimal has more digits than its precision, so query engines fail on it or change it"),
         UTF8("it is annotated as text and holds invalid UTF-8, which query engines refuse or change"),
@@ -290,7 +287,7 @@ final class ChunkCheck {
         }
         StoredValues values = page.isIndexed() ? context.entries : decoded;
         if (count > 0 && page.isIndexed()) {
-            if (sortOrder == null && dictionary.size() <= page.values / LEAST_ROWS_PER_SEARCHED_ENTRY) {
+            if (sortOrder == null) {
                 unreached.removeIf(bound -> bound.isAmong(decoded.indexes, count, dictionary, values));
                 return;
             }
@@ -307,7 +304,7 @@ final class ChunkCheck {
     /** An entry that no row uses may fail, so a check that the dictionary fails is repeated on the rows. */
     private void checkIndexes(StoredPage page, int[] indexes, int count) throws FileFault {
         if (chunkChecks == null) {
-            chunkChecks = failedByDictionary(OF_CHUNK);
+            chunkChecks = failedByDictionary(OF_CHUNK, unreached);
         }
         if (pageChecks == null) {
             Claims claims = pageClaims;
@@ -316,7 +313,7 @@ final class ChunkCheck {
                 pageChecks = List.of();
             } else {
                 pageChecks =
-                        dictionary.size() <= page.values / LEAST_ROWS_PER_ENTRY ? failedByDictionary(OF_PAGE) : OF_PAGE;
+                        dictionary.size() <= page.values / LEAST_ROWS_PER_ENTRY ? failedByDictionary(OF_PAGE, List.of()) : OF_PAGE;
             }
         }
         if (!chunkChecks.isEmpty() || !pageChecks.isEmpty()) {
@@ -326,10 +323,14 @@ final class ChunkCheck {
         }
     }
 
-    private List<Check> failedByDictionary(List<Check> checks) {
+    /** The same pass finds the entries that hold some values. */
+    private List<Check> failedByDictionary(List<Check> checks, List<HeldValue> sought) {
         List<Check> failed = new ArrayList<>(0);
         for (int first = 0, count; first < dictionary.size(); first += count) {
             count = dictionary.read(first, context.entries);
+            for (HeldValue value : sought) {
+                value.search(context.entries, first, count);
+            }
             for (Check check : checks) {
                 if (!failed.contains(check) && !passes(check, context.entries, count)) {
                     failed.add(check);

@@ -124,7 +124,7 @@ final class Conversion {
             out.putFloats(values.numbers, count);
         } else if (meaning == Meaning.DECIMAL
                 && type == ColumnType.DECIMAL
-                && (!array || narrowDecimals(values, count))) {
+                && (!array || values.narrowDecimals(count))) {
             out.putDecimals(values.numbers, count, scale());
         } else if (keepsArrays) {
             out.putSlices(values.data, values.offsets, values.lengths, count);
@@ -212,17 +212,6 @@ final class Conversion {
         for (int i = 0; i < count; i++) {
             encode(numbers[i], out);
         }
-    }
-
-    /** Puts decimals of a usual fixed length in {@link StoredValues#numbers}, and returns whether they all fit. */
-    private boolean narrowDecimals(StoredValues values, int count) {
-        int length = stored.length();
-        boolean fit = length > 0 && length <= 2 * Long.BYTES;
-        for (int i = 0; fit && i < count; i++) {
-            values.numbers[i] = BigEndian.toLong(values.data, values.offsets[i], length);
-            fit = BigEndian.fitsLong(values.data, values.offsets[i], length);
-        }
-        return fit;
     }
 
     private @Nullable Bounds unchangedNumbers() {

@@ -73,6 +73,10 @@ final class Dictionary {
     /** Reads the entries from {@code first} on, at most a batch of them, and returns how many. */
     int read(int first, StoredValues out) {
         int count = Math.min(size - first, BATCH_ROWS);
+        if (width > 0) {
+            out.setFixed(page, first * width, width, type == Type.INT96 || type == Type.FIXED_LEN_BYTE_ARRAY, count);
+            return count;
+        }
         for (int i = 0; i < count; i++) {
             out.indexes[i] = first + i;
         }

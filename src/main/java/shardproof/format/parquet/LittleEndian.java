@@ -2,6 +2,7 @@ package shardproof.format.parquet;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /** Parquet's byte order. */
@@ -21,6 +22,14 @@ final class LittleEndian {
 
     static void setLong(byte[] bytes, int offset, long value) {
         LONG.set(bytes, offset, value);
+    }
+
+    /** One copy of memory, where a loop over {@link #longAt} would not be vectorised. */
+    static void longsAt(byte[] bytes, int offset, long[] out, int count) {
+        ByteBuffer.wrap(bytes, offset, count * Long.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asLongBuffer()
+                .get(out, 0, count);
     }
 
     static int shortAt(byte[] bytes, int offset) {

@@ -63,25 +63,6 @@ abstract sealed class ValueDecoder {
         return false;
     }
 
-    private static void readFixed(byte[] bytes, int start, int width, boolean array, int count, StoredValues out) {
-        if (array) {
-            out.data = bytes;
-            out.prefixBytes = 0;
-            for (int i = 0; i < count; i++) {
-                out.offsets[i] = start + i * width;
-                out.lengths[i] = width;
-            }
-        } else if (width == Long.BYTES) {
-            for (int i = 0; i < count; i++) {
-                out.numbers[i] = LittleEndian.longAt(bytes, start + i * Long.BYTES);
-            }
-        } else {
-            for (int i = 0; i < count; i++) {
-                out.numbers[i] = LittleEndian.intAt(bytes, start + i * Integer.BYTES);
-            }
-        }
-    }
-
     private static void requireNone(long valuesLeft) throws FileFault {
         if (valuesLeft > 0) {
             throw Cursor.surplus();
@@ -100,7 +81,7 @@ abstract sealed class ValueDecoder {
 
         @Override
         void read(int count, StoredValues out) throws FileFault {
-            readFixed(cursor.bytes, cursor.take((long) count * width), width, array, count, out);
+            out.setFixed(cursor.bytes, cursor.take((long) count * width), width, array, count);
         }
     }
 
@@ -426,7 +407,7 @@ abstract sealed class ValueDecoder {
                 }
             }
             done += count;
-            readFixed(assembled, 0, width, array, count, out);
+            out.setFixed(assembled, 0, width, array, count);
         }
 
         @Override
