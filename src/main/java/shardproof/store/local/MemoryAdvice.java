@@ -6,7 +6,6 @@ import java.lang.foreign.MemorySegment;
 public final class MemoryAdvice {
     private static final int PAGE_BYTES = 4096;
     private static final int MADV_DONTNEED = 4;
-    private static final int MADV_HUGEPAGE = 14;
 
     private MemoryAdvice() {}
 
@@ -15,13 +14,7 @@ public final class MemoryAdvice {
         advise(memory, MADV_DONTNEED);
     }
 
-    /** The same, and the next use takes huge pages where the system allows them. */
-    public static void renewInHugePages(MemorySegment memory) {
-        advise(memory, MADV_HUGEPAGE);
-        discard(memory);
-    }
-
-    private static void advise(MemorySegment memory, int advice) {
+    static void advise(MemorySegment memory, int advice) {
         long head = Math.floorMod(-memory.address(), PAGE_BYTES);
         long bytes = (memory.byteSize() - head) & -PAGE_BYTES;
         if (bytes > 0 && memory.isNative() && FileCalls.hasSystemCalls()) {

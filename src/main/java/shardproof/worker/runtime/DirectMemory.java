@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicLong;
+import shardproof.store.local.HugePages;
 import shardproof.store.local.MemoryAdvice;
 
 /** Memory outside the heap, kept for reuse by its size. Only a collection frees what is not kept, which can take minutes, so its pages are given back at once. */
@@ -14,12 +15,12 @@ final class DirectMemory {
     /** The JVM allows as much direct memory as heap, in all, so every job must draw on the same pool. */
     static final DirectMemory SHARED = new DirectMemory(Runtime.getRuntime().maxMemory() / 4);
 
-    /** So much memory holds a whole huge page, wherever it begins. */
-    private static final long HUGE_FROM_BYTES = 4 << 20;
-
     private final long idleLimitBytes;
     private final Map<Long, Deque<MemorySegment>> idle = new ConcurrentHashMap<>();
     private final AtomicLong idleBytes = new AtomicLong();
+
+    /** Large buffers without their pages. They serve again, since their addresses would pile up until a collection. */
+    private final Map<Long, Deque<MemorySegment>> emptied = new ConcurrentHashMap<>();
 
     DirectMemory(long idleLimitBytes) {
         this.idleLimitBytes = idleLimitBytes;
@@ -43,12 +44,12 @@ final class DirectMemory {
             }
         }
         makeRoom(capacity);
-        // An arena would clear the memory in a Java loop, byte by byte until that is compiled.
-        MemorySegment fresh = MemorySegment.ofBuffer(ByteBuffer.allocateDirect(Math.toIntExact(capacity)));
-        if (capacity >= HUGE_FROM_BYTES) {
-            MemoryAdvice.renewInHugePages(fresh);
+        if (HugePages.suit(capacity)) {
+            MemorySegment empty = emptied(capacity).poll();
+            return empty != null ? empty : HugePages.allocate(capacity);
         }
-        return fresh;
+        // An arena would clear the memory in a Java loop, byte by byte until that is compiled.
+        return MemorySegment.ofBuffer(ByteBuffer.allocateDirect(Math.toIntExact(capacity)));
     }
 
     void giveBack(MemorySegment memory) {
@@ -56,7 +57,7 @@ final class DirectMemory {
             idleBytes.addAndGet(memory.byteSize());
             idle(memory.byteSize()).push(memory);
         } else {
-            MemoryAdvice.discard(memory);
+            drop(memory);
         }
     }
 
@@ -66,9 +67,20 @@ final class DirectMemory {
             MemorySegment dropped;
             while (idleBytes.get() + capacity > idleLimitBytes && (dropped = other.pollLast()) != null) {
                 idleBytes.addAndGet(-dropped.byteSize());
-                MemoryAdvice.discard(dropped);
+                drop(dropped);
             }
         }
+    }
+
+    private void drop(MemorySegment memory) {
+        MemoryAdvice.discard(memory);
+        if (HugePages.suit(memory.byteSize())) {
+            emptied(memory.byteSize()).push(memory);
+        }
+    }
+
+    private Deque<MemorySegment> emptied(long capacity) {
+        return emptied.computeIfAbsent(capacity, _ -> new ConcurrentLinkedDeque<>());
     }
 
     private Deque<MemorySegment> idle(long capacity) {
