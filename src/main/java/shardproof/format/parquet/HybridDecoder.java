@@ -6,8 +6,6 @@ import shardproof.format.FileFault;
 /** Parquet's mix of repeated and bit-packed runs, which holds levels, dictionary indexes and booleans. */
 final class HybridDecoder {
     private static final int GROUP_VALUES = 8;
-    /** Four values of this width fit in one load, wherever in a byte they start. */
-    private static final int MOST_BITS_OF_FOUR = 14;
 
     private static final int DUCKDB_RUN_VALUES = 256;
 
@@ -41,14 +39,18 @@ final class HybridDecoder {
         return true;
     }
 
+    /** {@code out} has {@link Unpacker#SLACK_VALUES} more. */
     void read(int[] out, int count) throws FileFault {
+        Unpacker.CHOICE.count(count);
+        Unpacker unpacker = Unpacker.CHOICE.get();
         for (int done = 0; done < count; ) {
             if (left == 0) {
                 nextRun();
             }
             int end = done + (int) Math.min(left, count - done);
             if (packed) {
-                unpack(out, done, end);
+                unpacker.unpack(cursor.bytes, bitPosition, width, out, done, end);
+                bitPosition += (long) (end - done) * width;
             } else {
                 Arrays.fill(out, done, end, repeated);
             }
@@ -166,34 +168,6 @@ final class HybridDecoder {
             LittleEndian.setLong(out, at, Long.expand(LittleEndian.longAt(bytes, group) >>> shift, places));
         }
         bitPosition += (long) (to - from) * width;
-    }
-
-    private void unpack(int[] out, int from, int to) {
-        byte[] bytes = cursor.bytes;
-        long mask = (1L << width) - 1;
-        long bit = bitPosition;
-        int i = from;
-        if (width <= MOST_BITS_OF_FOUR) {
-            for (int bits = width; i < to - 3; i += 4, bit += 4L * bits) {
-                long four = LittleEndian.longAt(bytes, (int) (bit >>> 3)) >>> (bit & 7);
-                out[i] = (int) (four & mask);
-                out[i + 1] = (int) (four >>> bits & mask);
-                out[i + 2] = (int) (four >>> (2 * bits) & mask);
-                out[i + 3] = (int) (four >>> (3 * bits) & mask);
-            }
-        }
-        if (width <= 2 * MOST_BITS_OF_FOUR) {
-            for (int bits = width; i < to - 1; i += 2, bit += 2L * bits) {
-                long two = LittleEndian.longAt(bytes, (int) (bit >>> 3)) >>> (bit & 7);
-                out[i] = (int) (two & mask);
-                out[i + 1] = (int) (two >>> bits & mask);
-            }
-        }
-        for (; i < to; i++) {
-            out[i] = (int) (LittleEndian.longAt(bytes, (int) (bit >>> 3)) >>> (bit & 7) & mask);
-            bit += width;
-        }
-        bitPosition = bit;
     }
 
     private void nextRun() throws FileFault {

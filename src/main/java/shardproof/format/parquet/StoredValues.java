@@ -19,7 +19,7 @@ final class StoredValues {
     int prefixBytes;
 
     /** Dictionary indexes. */
-    final int[] indexes = new int[BATCH_ROWS];
+    final int[] indexes = new int[BATCH_ROWS + Unpacker.SLACK_VALUES];
 
     /** For a flat column, the rows that have a value. Unset if all have. */
     final int[] presentRows = new int[BATCH_ROWS];
