@@ -11,9 +11,9 @@ final class DecimalWords {
 
     /** Turns scales and unscaled values into their payloads' first and second words. */
     static void encode(long[] scales, long[] digits, int from, int to) {
-        do {
+        while (anyEndsInFourZeros(digits, from, to)) {
             stripZeros(4, scales, digits, from, to);
-        } while (anyEndsInFourZeros(digits, from, to));
+        }
         stripZeros(2, scales, digits, from, to);
         stripZeros(1, scales, digits, from, to);
         pack(scales, digits, from, to);

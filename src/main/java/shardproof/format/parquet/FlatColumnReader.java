@@ -15,8 +15,8 @@ final class FlatColumnReader implements ColumnReader {
     /** A larger dictionary stays as it is stored, and its rows are converted, unless its entries are costly. */
     private static final int MOST_CONVERTED_ENTRIES = 8192;
 
-    /** An entry that needs no conversion is hashed about as fast as its term is fetched from beyond the nearest cache. */
-    private static final int MOST_FREE_ENTRIES = 1024;
+    /** An entry that needs no conversion is hashed faster than its term is fetched from beyond the nearest cache. */
+    private static final int MOST_FREE_ENTRIES = 64;
 
     /** Sharing a dictionary pays if it has this many rows for each entry. */
     private static final int LEAST_ROWS_PER_ENTRY = 4;
