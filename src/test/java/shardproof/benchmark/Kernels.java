@@ -23,6 +23,7 @@ final class Kernels {
     private static final List<String> HOLDERS = List.of(
             "format.codec.Inflaters",
             "format.codec.SnappyDecoders",
+            "format.parquet.Unpacker",
             "format.parquet.Utf8",
             "row.Copies",
             "scan.NhKernels");

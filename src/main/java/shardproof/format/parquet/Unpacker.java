@@ -14,10 +14,13 @@ interface Unpacker {
     /** Four values of this width fit in one load, wherever in a byte they start. */
     int MOST_BITS_OF_FOUR = 14;
 
+    /** A number saves under a nanosecond, so a smaller job would not earn back the trial. */
+    long VALUES_BEFORE_TRIAL = 128 << 20;
+
     Unpacker PLAIN = Unpacker::unpackInWords;
 
     VectorChoice<Unpacker> CHOICE = new VectorChoice<>(
-            PLAIN, () -> VectorUnpacker.suitsProcessor() ? new VectorUnpacker() : PLAIN, Unpacker::sample);
+            PLAIN, () -> VectorUnpacker.suitsProcessor() ? new VectorUnpacker() : PLAIN, Unpacker::sample, VALUES_BEFORE_TRIAL);
 
     /** Fills a range of {@code out} with the numbers that start at a bit of {@code bytes}. Both arrays have slack. */
     void unpack(byte[] bytes, long firstBit, int width, int[] out, int from, int to);
