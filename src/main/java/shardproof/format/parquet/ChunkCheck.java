@@ -312,8 +312,9 @@ final class ChunkCheck {
                     || (statistics != null && !chunkChecks.contains(Check.STATISTICS) && statistics.implies(claims))) {
                 pageChecks = List.of();
             } else {
-                pageChecks =
-                        dictionary.size() <= page.values / LEAST_ROWS_PER_ENTRY ? failedByDictionary(OF_PAGE, List.of()) : OF_PAGE;
+                pageChecks = dictionary.size() <= page.values / LEAST_ROWS_PER_ENTRY
+                        ? failedByDictionary(OF_PAGE, List.of())
+                        : OF_PAGE;
             }
         }
         if (!chunkChecks.isEmpty() || !pageChecks.isEmpty()) {

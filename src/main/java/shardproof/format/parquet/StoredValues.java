@@ -50,7 +50,10 @@ final class StoredValues {
     /** Puts decimals that are arrays of one usual length into {@link #numbers}, and returns whether all are such and fit. */
     boolean narrowDecimals(int count) {
         int length = lengths[0];
-        if (count == 0 || length <= 0 || length > 2 * Long.BYTES || !Arrays.equals(lengths, 0, count - 1, lengths, 1, count)) {
+        if (count == 0
+                || length <= 0
+                || length > 2 * Long.BYTES
+                || !Arrays.equals(lengths, 0, count - 1, lengths, 1, count)) {
             return false;
         }
         byte[] bytes = data;

@@ -20,7 +20,10 @@ interface Unpacker {
     Unpacker PLAIN = Unpacker::unpackInWords;
 
     VectorChoice<Unpacker> CHOICE = new VectorChoice<>(
-            PLAIN, () -> VectorUnpacker.suitsProcessor() ? new VectorUnpacker() : PLAIN, Unpacker::sample, VALUES_BEFORE_TRIAL);
+            PLAIN,
+            () -> VectorUnpacker.suitsProcessor() ? new VectorUnpacker() : PLAIN,
+            Unpacker::sample,
+            VALUES_BEFORE_TRIAL);
 
     /** Fills a range of {@code out} with the numbers that start at a bit of {@code bytes}. Both arrays have slack. */
     void unpack(byte[] bytes, long firstBit, int width, int[] out, int from, int to);

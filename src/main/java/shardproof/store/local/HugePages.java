@@ -23,8 +23,10 @@ public final class HugePages {
 
     /** One handle serves both functions, because each takes time to link. */
     private static final class Library {
-        static final MethodHandle CALL = Linker.nativeLinker().downcallHandle(FunctionDescriptor.of(JAVA_LONG, JAVA_LONG));
-        static final MemorySegment MALLOC = Linker.nativeLinker().defaultLookup().findOrThrow("malloc");
+        static final MethodHandle CALL =
+                Linker.nativeLinker().downcallHandle(FunctionDescriptor.of(JAVA_LONG, JAVA_LONG));
+        static final MemorySegment MALLOC =
+                Linker.nativeLinker().defaultLookup().findOrThrow("malloc");
         static final MemorySegment FREE = Linker.nativeLinker().defaultLookup().findOrThrow("free");
     }
 
@@ -38,7 +40,8 @@ public final class HugePages {
         if (address == 0) {
             throw new OutOfMemoryError("the system refuses a buffer of " + bytes + " bytes");
         }
-        MemorySegment memory = MemorySegment.ofAddress(address).reinterpret(bytes, Arena.ofAuto(), _ -> call(Library.FREE, address));
+        MemorySegment memory =
+                MemorySegment.ofAddress(address).reinterpret(bytes, Arena.ofAuto(), _ -> call(Library.FREE, address));
         MemoryAdvice.advise(memory, MADV_HUGEPAGE);
         return memory;
     }
