@@ -18,6 +18,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [How long owed rows are kept](owed-lifetimes.md)
 - [Proving obligations](proving-obligations.md)
 - [An erasure is a list of rows](erased-lists.md)
+- [Rows without a list](rows-without-a-list.md)
 - [Erasures](erasures.md) is **replaced in part** by [erased-lists.md](erased-lists.md).
 - [What `erase --gone` may give up](accepting-losses.md)
 - [Counts license no DELETE](counts-license-no-delete.md)

@@ -70,7 +70,7 @@ Each pass computes an HMAC for a row up to twice, and nothing has been tuned.
 `ErasedBase`, `RepeatedRows`, `InheritedRemainders`, `Repeats`, the week of grace for forgotten selectors, `checkByte`, `needsSelector` and `waitsFor` are gone.
 
 The plan also deleted `ReturnedRows` and `ErasedKeys`. That was a wrong guess: they also find rows that `erase --gone` has given up, which were gone before anything could list them, and those of erasures that closed before
-the upgrade. A warning in their place would have passed what 0.8.0 refused. They now run only in shards with such an act. `twins` is still read from old ledgers, and never written.
+the upgrade. A warning in their place would have passed what 0.8.0 refused. They then ran only in shards with such an act, until [a refusal replaced them](rows-without-a-list.md). `twins` is still read from old ledgers, and never written.
 
 An open erasure of 0.8.0 gets its list at the job's next look at its archive, from the rows that are left. Its remainders are as exact as they were, so it can still be withdrawn. `FormerErasuresTest` goes on from
 states that 0.8.0 wrote.
@@ -94,4 +94,4 @@ A second model found four bugs, all mended: [a sibling table's late row was free
 
 - A closed list reads the columns that selected its rows for good, so files without one are refused. 0.8.0 passed them. Only a job without a release can drop a column. Reading it as NULL would end the refusal, but a renamed column would then
   switch the list off in silence, so the way out is `retire --id`.
-- A folded list has the id of its latest member. If two ledgers have folded different lists under one id, a restore keeps only one of them. This was read in `ClosedLists.union`, and not reproduced. It needs an erasure in each ledger before the restore.
+- A folded list has the id of its latest member. If two ledgers have folded different lists under one id, a restore keeps only one of them. This was read in `ClosedLists.union`, and not reproduced. It needs an erasure in each ledger before the restore, and [is mended now](rows-without-a-list.md#folded-lists-after-a-fork).

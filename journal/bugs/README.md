@@ -260,7 +260,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [Another job's gates starved `erase` and `verify`](erase-starved-by-other-job.md)
 - [Another job's audits starved an erasure](erase-starved-by-sharers-audits.md)
 - [A backup from before a top-up passed with rows that 0.7.0 had erased](erased-rows-pass-after-upgrade.md)
-- [Erased rows that were exported anew passed as a top-up (partly open)](erased-rows-pass-as-top-up.md) (**left open**)
+- [Erased rows that were exported anew passed as a top-up](erased-rows-pass-as-top-up.md)
 - [Erased rows came back into a checked shard unnoticed](erased-rows-return-to-checked-shard.md)
 - [One job closed an erasure for files that it could not read](erasure-closed-by-job-that-cannot-read.md)
 - [An erasure closed because its column had been renamed](erasure-closes-after-column-rename.md)

@@ -1,4 +1,4 @@
-# Erased rows that were exported anew passed as a top-up (partly open)
+# Erased rows that were exported anew passed as a top-up
 
 **Found by** a tester (a model).
 
@@ -11,7 +11,7 @@ A released one has only digests, so the later rows must be just what a record ha
 
 The first version took every base that was found by reading for an accepted one, so an added column turned the test off. A tester (a model) found that, and `ReturnedRowsTest.evenIfTheJobHasGainedAColumn` shows it.
 
-**Still open.** In a released shard, a top-up passes with some of the erased rows, with others beside them, or with those of only one of several erasures. So does one after an acceptance or an added column there, or with the rows of several releases, and one in any shard whose keys are lost.
+**Later.** [Lists](../erased-lists.md) and [a refusal without them](../rows-without-a-list.md) have replaced this fix. Until then, a top-up in a released shard passed with some of the erased rows, with others beside them, or with those of only one of several erasures. So did one after an acceptance or an added column there, or with the rows of several releases, and one in any shard whose keys are lost.
 
 | Option | Why it lost |
 |---|---|
@@ -22,4 +22,4 @@ The first version took every base that was found by reading for an accepted one,
 
 **Cost.** Bringing erased rows back on purpose takes an acceptance. In a shard without a release, so does a top-up of rows that were accepted as lost, and each top-up after an act costs up to four more reads.
 
-**Test.** `OutdatedRowsTest.erasedRowsThatAreExportedAnewAreOwedOnceTheyAreAccepted`, which replaces one that demanded the pass, `ReturnedRowsTest.soAreTheyInATopUp` and `aTopUpOfJustTheErasedRowsIsRefusedAfterOtherTopUpsAndAWipe`. `soIsOneWithOnlySomeOfThem` is expected to fail.
+**Test.** `OutdatedRowsTest.erasedRowsThatAreExportedAnewAreOwedOnceTheyAreAccepted`, which replaces one that demanded the pass, `ReturnedRowsTest.soAreTheyInATopUp` and `aTopUpOfJustTheErasedRowsIsRefusedAfterOtherTopUpsAndAWipe`. See also `UnlistedRowsTest`.

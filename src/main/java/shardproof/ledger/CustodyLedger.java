@@ -313,6 +313,8 @@ final class CustodyLedger {
         left = left.after(Proofs.ofHeirs(command.remainders()));
         command.relisted()
                 .forEach(lists -> change(command.jobs().getFirst(), custody -> custody.replacingLists(lists)));
+        Stream.ofNullable(command.unlisted())
+                .forEach(rows -> change(command.jobs().getFirst(), custody -> custody.withUnlisted(rows)));
         Erasure opened = command.opened();
         if (opened != null && !command.again().isEmpty()) {
             changeAll(custody -> custody.replacingErasures(

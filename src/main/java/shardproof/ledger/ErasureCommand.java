@@ -35,6 +35,7 @@ public sealed interface ErasureCommand extends CustodyCommand {
      * @param outdated the ids of the records that an acceptance outdates
      * @param again only before format 12: the ids of the open erasures that this one announces again
      * @param relisted for an acceptance of erased rows that have come back, the first job's lists without them
+     * @param unlisted for an acceptance that may give rows up, what the first job keeps in the place of their list
      */
     @JsonTypeName("Subtract")
     record Subtract(
@@ -46,6 +47,7 @@ public sealed interface ErasureCommand extends CustodyCommand {
             @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> outdated,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> again,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ClosedLists.Replacement> relisted,
+            @Nullable StoredSelector unlisted,
             Stamp stamp)
             implements ErasureCommand {
         public Subtract {

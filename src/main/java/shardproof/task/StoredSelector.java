@@ -1,7 +1,11 @@
 package shardproof.task;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.google.common.collect.Maps;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
@@ -25,6 +29,18 @@ public record StoredSelector(
         @Nullable ErasedList list) {
     public static StoredSelector ofList(String erasure, ErasedList list) {
         return new StoredSelector(erasure, null, null, list);
+    }
+
+    /** Stands in for the list of the rows that an acceptance has given up in these shards. */
+    public static StoredSelector unlisted(String acceptance, Job job, Set<Integer> shards) {
+        return ofList(
+                acceptance, new ErasedList("", List.of(), ErasedList.placingOf(job), Maps.toMap(shards, _ -> 0L)));
+    }
+
+    /** Whether it knows only the shards of its rows. */
+    @JsonIgnore
+    public boolean isUnlisted() {
+        return list != null && list.indexes().isEmpty();
     }
 
     /** Whether it can pick a row of this job's shard. */

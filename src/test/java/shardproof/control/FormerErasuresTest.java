@@ -91,6 +91,7 @@ class FormerErasuresTest {
         assertThat(Site.reason(site.verify(), 0)).contains("retire --id " + id);
 
         site.service.call(new Request.Retire(null, List.of(), List.of(id), "it is done", false));
+        allowNewRows();
 
         assertThat(site.gate(true, null).outcomes().getFirst().refusal()).isNull();
         assertThat(passes().erasures()).isEmpty();
@@ -129,12 +130,20 @@ class FormerErasuresTest {
         open(story);
         passes();
         site.putLate(1);
+        site.put("archive", 5);
+        assertThat(site.audit().lastAudit().passed()).isFalse();
+
+        site.delete("archive/5-");
+        allowNewRows();
         assertThat(Site.verdicts(site.verify())).containsExactly(Verdict.VERIFIED);
         passes();
+    }
 
-        site.put("archive", 5);
-
-        assertThat(site.audit().lastAudit().passed()).isFalse();
+    /** Nothing tells a late row from those that were erased without a list, so it takes the operator's word. */
+    private void allowNewRows() {
+        String refusal = String.valueOf(Site.reason(site.verify(), 0));
+        assertThat(UnlistedAdvice.idsIn(refusal)).hasSize(1);
+        UnlistedAdvice.follow(refusal, site.service::call);
     }
 
     private void open(String story) throws IOException {

@@ -63,8 +63,17 @@ abstract class OnErasures extends OnSite {
         site.write(Site.archive(workspace) + "-" + id, Row.range(workspace, id, id));
     }
 
+    /** After an acceptance, it lets the shards take new rows again. */
     Reply.Acted ask(@Nullable Selection rows, boolean gone, boolean dryRun, Integer... shards) {
-        return site.call(new Request.Erase(site.job(), "a request", rows, gone, List.of(shards), dryRun, Map.of()));
+        return UnlistedAdvice.follow(
+                site.call(new Request.Erase(site.job(), "a request", rows, gone, List.of(shards), dryRun, Map.of())),
+                site::call);
+    }
+
+    /** An acceptance of some tenants, or else of a shard, whose warnings nobody heeds. */
+    Reply.Acted accept(@Nullable Selection tenants, int shard) {
+        return site.call(new Request.Erase(
+                site.job(), "lost", tenants, true, tenants == null ? List.of(shard) : List.of(), false, Map.of()));
     }
 
     ActRecord erase(Selection rows) {

@@ -232,6 +232,7 @@ final class RandomOperatorActs {
         Optional<Reply.Acted> reply = site.ask(named);
         reply.ifPresent(it -> site.log.accept(
                 it.act() == null ? "act " + it.code() + ": " + it.refusal() : "act signed: " + it.act()));
+        reply.ifPresent(it -> UnlistedAdvice.follow(it, site.service::call));
         Optional<ActRecord> act = reply.map(Reply.Acted::act);
         // A request that is answered with an open erasure has no act of its own.
         act.filter(it -> done.stream().noneMatch(each -> each.act().equals(it)))

@@ -291,7 +291,7 @@ record RandomOperatorErasures(
 
     private Reply.Acted announce(RandomOperatorJob job, Request.Erase request, Predicate<Row> selects) {
         custody.service().resume();
-        Reply.Acted first = custody.service().call(request);
+        Reply.Acted first = UnlistedAdvice.follow(custody.service().call(request), custody.service()::call);
         Reply.Acted acted = first.code() == Code.JOBS_NEEDED
                         && !request.gone()
                         && custody.service().jobs().size() > 1

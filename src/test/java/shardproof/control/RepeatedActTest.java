@@ -66,7 +66,7 @@ class RepeatedActTest extends OnErasures {
         gone(0);
         site.write(archive(3), Row.range(3, 1, 2));
         var request = named(tenants(3), true);
-        Reply.Acted first = site.call(request);
+        Reply.Acted first = UnlistedAdvice.follow(site.call(request), site::call);
         for (int day = 0; day < 34; day++) {
             gone(0);
         }

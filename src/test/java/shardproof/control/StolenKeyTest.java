@@ -72,7 +72,11 @@ class StolenKeyTest extends OnSite {
     void theRefusalNamesALossThatTheSameWaiverWouldCover() throws IOException {
         onJob("verify", "--shards=0-2", "--release").expect(0);
         site.delete(Site.archive(3));
-        onJob("erase", "--gone", "--shards=0", "--reason=lost").expect(0);
+        String warning = onJob("erase", "--gone", "--shards=0", "--reason=lost")
+                .expect(0)
+                .out();
+        onJob("retire", "--id", UnlistedAdvice.idsIn(warning).getFirst(), "--reason=they may come back")
+                .expect(0);
         restore(bundle("own.zip"), "--key-stolen");
         site.write("source/shard=0/late", List.of(Row.of(0, 9)));
         site.write("archive/workspace=0/late", List.of(Row.of(0, 9)));

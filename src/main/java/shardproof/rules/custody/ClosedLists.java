@@ -1,6 +1,9 @@
 package shardproof.rules.custody;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import shardproof.task.StoredSelector;
@@ -49,12 +52,46 @@ public record ClosedLists(List<StoredSelector> all, long revision) {
         return left.size() == all.size() ? this : new ClosedLists(left, revision + 1);
     }
 
-    /** Adds the lists of an earlier or equal revision. Those of erasures that are {@code closedHere} have been replaced since. */
-    ClosedLists union(ClosedLists other, Predicate<String> closedHere) {
+    /** One entry stands for all acceptances, so that daily ones do not fill the ledger. */
+    ClosedLists plusUnlisted(StoredSelector accepted) {
+        return all.stream()
+                .filter(StoredSelector::isUnlisted)
+                .findFirst()
+                .map(earlier -> without(earlier.erasure()::equals).plus(joined(accepted, earlier)))
+                .orElseGet(() -> plus(accepted));
+    }
+
+    /**
+     * Adds the lists of an earlier or equal revision. Those of erasures that are {@code closedHere} have been replaced
+     * since, unless the other has folded an erasure into them of which nothing is known here.
+     *
+     * @param acts the ids of the other's acts
+     */
+    ClosedLists union(ClosedLists other, Set<String> acts, Predicate<String> closedHere) {
+        boolean forked = other.revision > 0 && acts.stream().anyMatch(id -> !closedHere.test(id) && !other.has(id));
         ClosedLists both = this;
         for (StoredSelector list : other.all) {
-            both = revision > other.revision && closedHere.test(list.erasure()) ? both : both.plus(list);
+            if (forked) {
+                both = both.joining(list);
+            } else if (revision == other.revision || !closedHere.test(list.erasure())) {
+                both = both.plus(list);
+            }
         }
         return both;
+    }
+
+    private ClosedLists joining(StoredSelector given) {
+        return all.stream()
+                .filter(own -> own.erasure().equals(given.erasure()))
+                .findFirst()
+                .map(own -> joined(own, given).equals(own)
+                        ? this
+                        : after(new Replacement(List.of(own), joined(own, given))))
+                .orElseGet(() -> plus(given));
+    }
+
+    private static StoredSelector joined(StoredSelector named, StoredSelector other) {
+        return StoredSelector.ofList(
+                named.erasure(), requireNonNull(named.list()).plus(requireNonNull(other.list())));
     }
 }

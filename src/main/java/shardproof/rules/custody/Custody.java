@@ -37,6 +37,7 @@ import shardproof.row.Column;
 import shardproof.rules.Fill;
 import shardproof.rules.Release;
 import shardproof.rules.custody.Obligation.State;
+import shardproof.task.StoredSelector;
 
 /** All that one job's archive owes or has owed, and the acts that reduced it. It never changes, and lists oldest first. */
 public final class Custody {
@@ -356,9 +357,13 @@ public final class Custody {
         return with(closedLists().after(change));
     }
 
-    /** Whether it has the erasure open, or keeps its list. */
+    public Custody withUnlisted(StoredSelector accepted) {
+        return with(closedLists().plusUnlisted(accepted));
+    }
+
+    /** Whether it has the erasure open, or keeps its list or the lack of one. */
     public boolean keepsErasure(String id) {
-        return erasure(id) != null || closedLists().has(id);
+        return erasure(id) != null || closedLists().has(id) || new UnlistedRows(this).isOfFormerActs(id);
     }
 
     public List<Counted> tallies() {
@@ -559,8 +564,8 @@ public final class Custody {
                 Sets.union(stored.outdated, other.stored.outdated),
                 Math.max(stored.moves, other.stored.moves),
                 closedLists().revision() >= other.closedLists().revision()
-                        ? closedLists().union(other.closedLists(), this::hasClosed)
-                        : other.closedLists().union(closedLists(), other::hasClosed)));
+                        ? closedLists().union(other.closedLists(), other.actIds(), this::hasClosed)
+                        : other.closedLists().union(closedLists(), actIds(), other::hasClosed)));
         for (Erasure erasure : all.erasures()) {
             String id = erasure.id();
             if (all.hasWithdrawn(id)) {
@@ -746,7 +751,7 @@ public final class Custody {
     }
 
     /** Whether an act has withdrawn the erasure, or has retired its list. */
-    private boolean hasEnded(String erasure) {
+    boolean hasEnded(String erasure) {
         return stored.acts.stream().anyMatch(act -> act.obligations().contains(erasure));
     }
 

@@ -30,7 +30,7 @@ import shardproof.rules.TopUp;
  * @param taken what comes back if one of those is withdrawn, where that is known to give the digest of real rows again
  * @param uniqueKeys whether a verdict has shown that no key repeats among its rows
  * @param shared what comes back, beyond that, only once several have all been withdrawn
- * @param listed whether a list has each row that it lacks. None has those of an acceptance, or of an erasure from before ledger format 12.
+ * @param listed whether the {@link ClosedLists} account for each row that it lacks, as they do since ledger format 12
  */
 public record Remainder(
         Set<String> erasures,
@@ -39,7 +39,7 @@ public record Remainder(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Shared> shared,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean listed) {
     /** That of rows which are taken as they are. */
-    public static final Remainder NONE = new Remainder(Set.of(), Map.of(), false, List.of(), false);
+    public static final Remainder NONE = new Remainder(Set.of(), Map.of(), false, List.of(), true);
 
     private static final int MOST_COMBINED = 8;
 
@@ -76,12 +76,7 @@ public record Remainder(
 
     /** One that rests on these erasures, although none has taken an owed row. */
     public static Remainder untouchedBy(Set<String> erasures) {
-        return new Remainder(erasures, Maps.toMap(erasures, _ -> Digest.EMPTY), false, List.of(), false);
-    }
-
-    /** Whether an act has taken rows from one of these records that no list has. */
-    public static boolean hasUnlistedRows(List<Provable> records) {
-        return records.stream().anyMatch(record -> !of(record).listed);
+        return new Remainder(erasures, Maps.toMap(erasures, _ -> Digest.EMPTY), false, List.of(), true);
     }
 
     /** Whether the record is a remainder that no withdrawal can drop. */

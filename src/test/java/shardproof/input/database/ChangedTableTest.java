@@ -221,9 +221,7 @@ class ChangedTableTest extends OnNotes {
                 case "stray" -> archiveAlone(7);
                 case "double" -> archiveAlone(300);
                 case "bringBack" -> archiveAlone(4);
-                case "accept" ->
-                    run("erase", jobFile, "--gone", "--shards=0", "--reason=lost")
-                            .expect(0);
+                case "accept" -> acceptLoss();
                 case "erase" -> {
                     Path match = Files.writeString(root.resolve("left.csv"), "id\n4\n");
                     run("erase", jobFile, "--match", match, "--reason=left").expect(0);

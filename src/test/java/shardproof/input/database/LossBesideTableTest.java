@@ -19,10 +19,9 @@ class LossBesideTableTest extends OnNotes {
         Files.delete(root.resolve("source/shard=0/first.parquet"));
         Files.delete(root.resolve("source/shard=0/second.parquet"));
         Files.delete(root.resolve("archive/second.parquet"));
-        Object[] accept = {"erase", jobFile, "--reason", "lost", "--gone", "--shards", 0, "--json"};
 
         assertThat(run("audit", jobFile, "--json").expect(1).out()).contains("stop deleting the source");
-        run(accept).expect(0);
+        acceptLoss();
         run("audit", jobFile).expect(0);
         run("verify", jobFile).expect(0);
         if (export.isEmpty()) {

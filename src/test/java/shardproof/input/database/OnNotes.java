@@ -18,6 +18,7 @@ import shardproof.certificate.Envelope;
 import shardproof.certificate.Receipt;
 import shardproof.cli.Result;
 import shardproof.control.LocalService;
+import shardproof.control.UnlistedAdvice;
 import shardproof.input.database.DatabaseServer.Product;
 import shardproof.job.JobFile;
 import shardproof.oracle.DuckDb;
@@ -141,6 +142,16 @@ abstract class OnNotes extends OnDatabase {
 
     Result run(Object... arguments) {
         return Result.run(ObjectArrays.concat(arguments, "--state=" + root.resolve("state")));
+    }
+
+    /** Accepts the shard as it is, and lets it take new rows again. */
+    void acceptLoss() {
+        String warnings = run("erase", jobFile, "--gone", "--shards=0", "--reason=lost", "--json")
+                .expect(0)
+                .err();
+        UnlistedAdvice.idsIn(warnings)
+                .forEach(id ->
+                        run("retire", "--id", id, "--reason=they may come back").expect(0));
     }
 
     Receipt receipt() throws Exception {

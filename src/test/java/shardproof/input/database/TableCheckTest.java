@@ -74,7 +74,7 @@ class TableCheckTest extends OnNotes {
         Files.delete(root.resolve("source/shard=0/first.parquet"));
         Files.delete(root.resolve("source/shard=0/second.parquet"));
         Files.delete(root.resolve("archive/second.parquet"));
-        run("erase", jobFile, "--gone", "--shards=0", "--reason=lost").expect(0);
+        acceptLoss();
         addRows("late", "generate_series(601, 601)");
     }
 

@@ -46,6 +46,7 @@ import shardproof.rules.custody.OwedRows;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.Remainder;
+import shardproof.rules.custody.UnlistedRows;
 import shardproof.task.ErasureTask;
 import shardproof.task.SelectedSums;
 import shardproof.workstore.EvidenceStore;
@@ -279,6 +280,13 @@ final class Acceptance {
                 .map(Obligation::id)
                 .filter(total.obligations::contains)
                 .forEach(total.losing::add);
+        total.unlisted.addAll(shardsOf(total.losing));
+        // The new records replace the remainders that have shown this so far.
+        shardsOf(total.obligations).stream()
+                .filter(shard -> new UnlistedRows(custody)
+                        .ofFormerActsIn(job.job(), shard)
+                        .isPresent())
+                .forEach(total.unlisted::add);
     }
 
     /** An open erasure hides the rows that it has taken so far, and no withdrawal would make them owed again. */

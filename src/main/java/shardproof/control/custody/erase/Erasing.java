@@ -51,6 +51,7 @@ import shardproof.rules.custody.ActRule;
 import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.MoveRule;
+import shardproof.rules.custody.UnlistedRows;
 import shardproof.task.ErasedList;
 import shardproof.task.Result;
 import shardproof.task.StoredSelector;
@@ -309,8 +310,11 @@ public record Erasing(
         }
         caller.requireWaiting();
         total.submitted = true;
-        List<String> warnings =
-                request.gone() ? new EarlierActs(environment, ledger).warningsOf(Statements.record(act)) : List.of();
+        List<String> warnings = new ArrayList<>(
+                request.gone() ? new EarlierActs(environment, ledger).warningsOf(Statements.record(act)) : List.of());
+        if (!total.unlisted.isEmpty()) {
+            warnings.add(UnlistedRows.warning(id, total.unlisted));
+        }
         ErasedList list = total.list;
         var command = new ErasureCommand.Subtract(
                 total.fence,
@@ -328,6 +332,9 @@ public record Erasing(
                 total.outdated,
                 Set.of(),
                 total.relisted,
+                total.unlisted.isEmpty()
+                        ? null
+                        : StoredSelector.unlisted(id, session.state().job(), total.unlisted),
                 stamp);
         var evidence = new EvidenceRemoval(environment, ledger, session.log, session.state());
         return new ErasureLog(session)

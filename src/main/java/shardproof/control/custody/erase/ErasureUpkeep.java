@@ -156,6 +156,7 @@ public final class ErasureUpkeep {
                 Set.of(),
                 Set.of(),
                 List.of(),
+                null,
                 scanned.session().environment.stamp(look.caller()));
         return new Tallies(scanned)
                 .ofRemainders(scanned.open().custody(), made)

@@ -57,6 +57,7 @@ record RowLists(ScannedArchive scanned) {
     CompletableFuture<List<ClosedLists.Replacement>> accepting(List<Integer> shards, List<String> tenants) {
         return Futures.each(
                         scanned.open().custody().closedLists().all().stream()
+                                .filter(list -> !list.isUnlisted())
                                 .filter(list -> !tenants.isEmpty()
                                         || shards.stream()
                                                 .anyMatch(shard -> list.concerns(
@@ -74,7 +75,9 @@ record RowLists(ScannedArchive scanned) {
     CompletableFuture<?> fold() {
         JobState job = scanned.session().state();
         var byKey = Multimaps.index(
-                job.custody().closedLists().all(),
+                job.custody().closedLists().all().stream()
+                        .filter(list -> !list.isUnlisted())
+                        .toList(),
                 each -> requireNonNull(each.list()).key());
         return Futures.inTurn(
                 Multimaps.asMap(byKey).values().stream()

@@ -73,6 +73,9 @@ final class Subtraction {
     /** Those of the {@link #obligations} that may have lost rows, under {@code --gone}. */
     final Set<String> losing = new TreeSet<>();
 
+    /** The shards from which rows may have gone that no list has, under {@code --gone}. */
+    final Set<Integer> unlisted = new TreeSet<>();
+
     /** {@link Fence#obligations} from before the first job was looked at. */
     long fence = Long.MAX_VALUE;
 

@@ -13,6 +13,7 @@ import shardproof.ledger.JobState;
 import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.OwedRows;
+import shardproof.rules.custody.UnlistedRows;
 import shardproof.task.SelectedSums;
 import shardproof.task.StoredSelector;
 
@@ -30,11 +31,12 @@ public final class ListCheck {
 
     /** Whether a list of the job may have a row of the shard. */
     public static boolean concerns(JobState job, OpenErasures open, int shard) {
-        return Stream.concat(open.selectors().stream(), open.custody().closedLists().all().stream())
-                .anyMatch(each -> each.concerns(job.job(), shard));
+        return new UnlistedRows(open.custody()).ofFormerActsIn(job.job(), shard).isPresent()
+                || Stream.concat(open.selectors().stream(), open.custody().closedLists().all().stream())
+                        .anyMatch(each -> each.concerns(job.job(), shard));
     }
 
-    /** By shard, why no verdict may make further rows owed: erased ones are back, or a list is lost that would show it. */
+    /** By shard, why no verdict may make further rows owed: erased ones are back, or a list is lacking that would show it. */
     public CompletableFuture<Map<Integer, Refusal>> refusals(List<Integer> shards) {
         return closedIn(shards).thenCombine(rows.pending(), (closed, pending) -> {
             Map<Integer, Refusal> refusals = new TreeMap<>();
@@ -46,6 +48,8 @@ public final class ListCheck {
                     refusals.put(shard, ErasureRule.ofReturnedRows(shard));
                 } else if (!lost.isEmpty()) {
                     refusals.put(shard, ErasureRule.withoutList(Code.UNACCOUNTED, lost));
+                } else if (!unlistedIn(shard).isEmpty()) {
+                    refusals.put(shard, UnlistedRows.refusal(unlistedIn(shard)));
                 }
             }
             return refusals;
@@ -59,12 +63,19 @@ public final class ListCheck {
                     if (!closed.changeOf(shard).by().isEmpty()) {
                         return OwedRows.Erased.BACK;
                     }
-                    return lostIn(shard, closed).findAny().isPresent() ? OwedRows.Erased.UNTOLD : OwedRows.Erased.GONE;
+                    return lostIn(shard, closed).findAny().isPresent()
+                                    || !unlistedIn(shard).isEmpty()
+                            ? OwedRows.Erased.UNTOLD
+                            : OwedRows.Erased.GONE;
                 }));
     }
 
     private CompletableFuture<SelectedSums> closedIn(List<Integer> shards) {
         return rows.selectedBy(closedLists(shards).toList());
+    }
+
+    private List<String> unlistedIn(int shard) {
+        return new UnlistedRows(open.custody()).idsIn(job.job(), shard);
     }
 
     private Stream<String> lostIn(int shard, SelectedSums closed) {
@@ -73,6 +84,7 @@ public final class ListCheck {
 
     private Stream<StoredSelector> closedLists(List<Integer> shards) {
         return open.custody().closedLists().all().stream()
+                .filter(list -> !list.isUnlisted())
                 .filter(list -> shards.stream().anyMatch(shard -> list.concerns(job.job(), shard)));
     }
 }
