@@ -79,9 +79,9 @@ rows it holds, if:
 - An uncompared column comes before a compared one whose name differs only in case, or stands where the file lacks that one. DuckDB reads the first for both names.
 - A folder `name=value` that the pattern does not bind is named after a column, and a row holds another value.
 - A column's folder is `name=null` in any letter case, which DuckDB reads as NULL. The spelling `%6Eull` is sound.
-- A local file has a colon in its own name, which Spark cannot open there. Renaming it is enough.
 - A dictionary that no row uses, or a page without entries, is damaged.
-- A TIME is 24:00:00, or a text that only a folder holds would change if an engine guessed its type.
+
+What only one engine gets wrong is now [a warning](ordinary-files.md).
 
 Write such a file anew, and keep the original until `verify` or `audit` passes. An audit names the file and still compares its
 rows. But an archive file whose footer or page header lacks a required field, so that Thrift's own readers reject it, is `file-damaged`

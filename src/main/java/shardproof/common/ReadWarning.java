@@ -28,6 +28,6 @@ public record ReadWarning(String kind, List<String> columns, List<String> engine
     }
 
     public String action() {
-        return ADVICE + " To avoid the risk: " + cure + ".";
+        return ADVICE + " To avoid the risk, " + Character.toLowerCase(cure.charAt(0)) + cure.substring(1) + ".";
     }
 }

@@ -213,8 +213,13 @@ public enum Misreading {
                 CaseFormat.UPPER_UNDERSCORE.to(CaseFormat.LOWER_HYPHEN, name()),
                 columns,
                 misled,
-                where + cause + ", so " + effect.formatted(String.join(" or ", misled)),
+                where + cause + ", so " + effect.formatted(anyOf(misled)),
                 cure);
+    }
+
+    private static String anyOf(List<String> names) {
+        int last = names.size() - 1;
+        return last < 1 ? String.join("", names) : String.join(", ", names.subList(0, last)) + " or " + names.get(last);
     }
 
     /**
