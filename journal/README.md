@@ -138,6 +138,8 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [What a deletion from a database may rest on](database-guards.md)
 - [Reading CSV exactly](reading-csv-exactly.md)
 - [What engines read from a table](what-engines-read.md)
+- [Ordinary files pass, with warnings](ordinary-files.md)
+- [Tables without a shard column](tables-without-a-shard-column.md)
 - [The leads on files, stores and tables](leads-of-files.md)
 
 ## Stores

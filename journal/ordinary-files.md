@@ -49,3 +49,17 @@ The four that need an altered table (missing bounds, a reused name, narrow bound
 ## Cost
 
 Speed was not measured. An INT96 column of a plain archive gets one more pass over its values or its dictionary. A file with a warning is now checked to its end, where the refusal used to stop the checks.
+
+## Tests that the rule outdated
+
+Each of these expected `read-back`, and now expects its exact warning and no fault.
+
+| Test | Case |
+|---|---|
+| `ReadBackTest`, `TimeAsIntervalTest` | NaN beside bounds, October 1582, and 24:00:00 |
+| `GuessedFolderTypesTest`, `ColumnSettingsTest` | A folder's text, and a colon in a name |
+| `SecondSchemaTest`, `PythonFootersTest` | A type that pandas cannot parse |
+| `DeltaReadingsTest`, `IcebergTrapsTest`, `EngineTablesTest`, `SeaweedCatalogTest` | Null, missing and narrow bounds, a reused name, NaN, and UUIDs |
+| `EnginesReadBackTest` | A table that an engine misreads may now pass with a warning, if every scan of it is right. |
+
+`JudgeTest` now expects a join beside a `read-back` objection, and none beside any other. The oracle's jobs no longer say `notReadBy: spark`.

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import shardproof.api.Request;
 import shardproof.cli.client.Connection;
@@ -35,21 +36,8 @@ final class ReleaseCommand extends GateCommand {
             description = "Save each released shard's certificate, receipt and list of source files.")
     private @Nullable Path folder;
 
-    @Option(
-            names = "--sql",
-            paramLabel = "delete|drop",
-            description =
-                    "Save shard-N.sql, a script for PostgreSQL that removes exactly the certified rows. Needs --out.")
-    private ScriptOptions.@Nullable Action sql;
-
-    @Option(
-            names = "--sql-allow",
-            paramLabel = "NAME",
-            description =
-                    "A publication, replication slot or event trigger that the script may set off, because it"
-                            + " cannot reach the archive. The name standby-slots stands for all slots on standbys."
-                            + " Also name a foreign key, trigger or rule that you will remove before the script runs. Can be repeated.")
-    private List<String> allowed = new ArrayList<>();
+    @Mixin
+    private final SqlOptions sql = new SqlOptions();
 
     @Override
     public Integer call() throws IOException {
@@ -57,13 +45,8 @@ final class ReleaseCommand extends GateCommand {
         if (json && nulEnded) {
             throw new BadInputException("--json and --null are two forms of output; give one");
         }
-        if (sql == null ? !allowed.isEmpty() : folder == null) {
-            throw new BadInputException(
-                    sql == null
-                            ? "--sql-allow goes with --sql"
-                            : "--sql needs --out DIR, in which to save the scripts");
-        }
-        Request.Check request = request(true).withSql(sql == null ? null : new ScriptOptions(sql, allowed));
+        ScriptOptions script = sql.script(folder);
+        Request.Check request = request(true).withSql(script);
         EvidenceFolder evidence = folder == null ? null : EvidenceFolder.create(folder);
         try (Connection service = where.open()) {
             var released = new ReleasedShards(this, service, waive, evidence);

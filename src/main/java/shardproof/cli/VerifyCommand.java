@@ -15,6 +15,7 @@ import shardproof.cli.client.RunWatcher;
 import shardproof.cli.output.GivenUpNotes;
 import shardproof.common.BadInputException;
 import shardproof.evidence.EvidenceFolder;
+import shardproof.input.database.ScriptOptions;
 import shardproof.job.Job;
 import shardproof.job.JobFile;
 import shardproof.reconcile.Verdict;
@@ -48,6 +49,9 @@ final class VerifyCommand extends JobCommand {
     @Mixin
     private final WaiveOption waive = new WaiveOption();
 
+    @Mixin
+    private final SqlOptions sql = new SqlOptions();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         EarlierLists.remove(folder, scope);
@@ -58,6 +62,7 @@ final class VerifyCommand extends JobCommand {
         if ((folder != null || waive.reason != null) && !release) {
             throw new BadInputException("--out and --waive go with --release");
         }
+        ScriptOptions script = sql.script(folder);
         List<Integer> shards = scope.orAll(file.job());
         EvidenceFolder evidence = folder == null ? null : EvidenceFolder.create(folder);
 
@@ -65,7 +70,7 @@ final class VerifyCommand extends JobCommand {
             RunWatcher.Ended ended = RunWatcher.verify(service, file, shards, moved, err());
             boolean released = true;
             if (release && !ended.early()) {
-                released = release(service, file.job(), ended.status(), evidence);
+                released = release(service, file.job(), ended.status(), script, evidence);
                 ended = new RunWatcher.Ended(service.status(file.job(), shards), false);
             }
             JobStatus shown = service.report(file.job(), ended.status(), json, out());
@@ -78,14 +83,19 @@ final class VerifyCommand extends JobCommand {
     }
 
     /** Returns whether every shard is released. */
-    private boolean release(Connection service, Job job, JobStatus status, @Nullable EvidenceFolder evidence)
+    private boolean release(
+            Connection service,
+            Job job,
+            JobStatus status,
+            @Nullable ScriptOptions script,
+            @Nullable EvidenceFolder evidence)
             throws IOException {
         List<Request.Claim> claims = verified(status).stream()
                 .map(shard -> new Request.Claim(shard, null, null))
                 .toList();
         return !claims.isEmpty()
                 && new ReleasedShards(this, service, waive, evidence)
-                                .release(new Request.Check(job, claims, true), _ -> ExitCode.OK)
+                                .release(new Request.Check(job, claims, true).withSql(script), _ -> ExitCode.OK)
                         == ExitCode.OK
                 && claims.size() == status.shards().size();
     }

@@ -21,6 +21,7 @@ import shardproof.control.custody.erase.Erasing;
 import shardproof.control.custody.release.Statements;
 import shardproof.control.runtime.Appender;
 import shardproof.control.runtime.Environment;
+import shardproof.job.ShardScheme;
 import shardproof.ledger.Command;
 import shardproof.ledger.CustodyCommand;
 import shardproof.ledger.Entry;
@@ -94,6 +95,12 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
     /** Records an erasure. Its {@code name} is as for {@link #end}. */
     CompletableFuture<Reply.Acted> erase(Caller caller, Request.Erase request, @Nullable String name) {
         request.check();
+        if (request.gone()
+                && request.selection() != null
+                && request.job().shardScheme().equals(ShardScheme.SINGLE)) {
+            throw new BadInputException(
+                    "--gone --match accepts whole tenants, and a job without shards has none. Use --shards 0");
+        }
         Views.require(ledger, request.job().name());
         return erasing.erase(caller, request, idOf(name));
     }

@@ -64,7 +64,8 @@ public final class ColumnMatch {
         }
         if (!lacking.isEmpty()) {
             sentences.add(holder + " lacks the " + (lacking.size() == 1 ? "column " : "columns ") + quote(lacking)
-                    + " (add to `optional` if " + holder + "'s rows hold NULL there, or to `defaults`)");
+                    + " (add to `optional` if " + holder + "'s rows hold NULL there, or to `defaults`;"
+                    + " a key column can instead come from a folder `name=value`, or from `rule: origin`)");
         }
         if (sentences.size() == 2) {
             sentences.add("if a column was renamed, give " + holder + "'s name for it in this side's `names`");

@@ -6,7 +6,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
+import shardproof.job.ShardScheme;
 import shardproof.job.SideSettings;
+import shardproof.row.Column;
 
 /**
  * How one side's files relate to the job's columns.
@@ -17,6 +19,7 @@ import shardproof.job.SideSettings;
  *     change a row, and what an earlier release accepted is still read, with a deferred fault.
  * @param holdsLaterRows whether the files may hold rows outside the job's range, which may follow a later schema
  * @param table for a table's data file, how its columns are found, in place of the names
+ * @param origin see {@link ShardScheme#originOf}. A file gets that value with those of its path, and a database's table from here.
  */
 public record ReadOptions(
         SideSettings side,
@@ -25,7 +28,8 @@ public record ReadOptions(
         Meanings meanings,
         Look look,
         boolean holdsLaterRows,
-        @Nullable TableBinding table) {
+        @Nullable TableBinding table,
+        @Nullable Column origin) {
     /** The files hold exactly the job's columns. */
     public static final ReadOptions PLAIN = new ReadOptions(SideSettings.NONE, Set.of(), false);
 
@@ -43,7 +47,7 @@ public record ReadOptions(
     }
 
     public ReadOptions(SideSettings side, Set<String> optional, boolean archive) {
-        this(side, optional, archive, Meanings.TODAY, Look.WHOLE, false, null);
+        this(side, optional, archive, Meanings.TODAY, Look.WHOLE, false, null, null);
     }
 
     public ReadOptions(Map<String, String> names, Set<String> uncompared, Set<String> optional, boolean archive) {
@@ -60,30 +64,31 @@ public record ReadOptions(
                 Meanings.TODAY,
                 Look.WHOLE,
                 archive && job.range() != null,
-                null);
+                null,
+                ShardScheme.originOf(job, owner));
     }
 
     public ReadOptions with(Meanings other) {
-        return new ReadOptions(side, optional, archive, other, look, holdsLaterRows, table);
+        return new ReadOptions(side, optional, archive, other, look, holdsLaterRows, table, origin);
     }
 
     /** For a reader with other columns than the job's. */
     public ReadOptions withColumns(SideSettings settings, Set<String> mayLack) {
-        return new ReadOptions(settings, mayLack, archive, meanings, look, holdsLaterRows, table);
+        return new ReadOptions(settings, mayLack, archive, meanings, look, holdsLaterRows, table, origin);
     }
 
     public ReadOptions inTable(TableBinding binding) {
-        return new ReadOptions(side, optional, archive, meanings, look, holdsLaterRows, binding);
+        return new ReadOptions(side, optional, archive, meanings, look, holdsLaterRows, binding, origin);
     }
 
     /** For a look at only some of the job's columns. */
     public ReadOptions ignoringOthers() {
-        return new ReadOptions(side, optional, archive, meanings, Look.SOME_COLUMNS, holdsLaterRows, table);
+        return new ReadOptions(side, optional, archive, meanings, Look.SOME_COLUMNS, holdsLaterRows, table, origin);
     }
 
     /** For a look at an archive's columns in their own types, to hold them to what its table claims. */
     public ReadOptions forClaims(Look other) {
-        return new ReadOptions(side.ofEngines(), Set.of(), true, Meanings.TODAY, other, false, null);
+        return new ReadOptions(side.ofEngines(), Set.of(), true, Meanings.TODAY, other, false, null, null);
     }
 
     /** Whether the files may hold any further columns, which are left unread. */

@@ -16,6 +16,7 @@ import shardproof.row.Column;
 final class FolderValues {
     private static final byte[] NO_VALUE = new byte[0];
 
+    private final Job job;
     private final PathPattern pattern;
     private final Set<String> uncompared;
     private final Set<String> optional;
@@ -29,6 +30,7 @@ final class FolderValues {
     private final Set<Integer> bound;
 
     FolderValues(Job job, SideSettings side, PathPattern pattern) {
+        this.job = job;
         this.pattern = pattern;
         uncompared = Set.copyOf(side.uncompared());
         optional = Set.copyOf(job.optional());
@@ -106,6 +108,10 @@ final class FolderValues {
                                         + " or to the source's `uncompared` if nobody needs the values)")
                                 .formatted(folder.name()));
             }
+        }
+        Column origin = ShardScheme.originOf(job, shard);
+        if (origin != null) {
+            supplied.putIfAbsent(origin.name(), origin.encodedDefault());
         }
         return new FileRole.Data(shard, shard, supplied, expected, false, fault);
     }

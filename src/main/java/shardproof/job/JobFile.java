@@ -42,7 +42,9 @@ public record JobFile(Job job, byte @Nullable [] map) {
         List<String> key = root.get("key").texts();
         root.get("key").check(() -> JobRules.checkKey(key, columns));
 
-        ShardSection shards = ShardSection.read(root.get("shards"), columns, key);
+        ShardSection shards = root.find("shards")
+                .map(given -> ShardSection.read(given, columns, key))
+                .orElseGet(() -> ShardSection.absent(columns, key));
         List<Job.Source> sources = SourceSection.read(root.get("source"), shards, columns, key);
         Setting archive = root.get("archive")
                 .withKeys(SideSection.keysWith(
@@ -62,6 +64,7 @@ public record JobFile(Job job, byte @Nullable [] map) {
                 .orElse(Job.DEFAULT_OFFENDER_CAP);
 
         Job.Range range = root.find("range").map(given -> range(given, columns)).orElse(null);
+        root.find("range").ifPresent(given -> given.check(() -> shards.scheme().checkRange(range, shards.column())));
         List<String> optional = root.find("optional").map(Setting::texts).orElse(List.of());
         root.find("optional")
                 .ifPresent(given ->

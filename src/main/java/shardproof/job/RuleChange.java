@@ -76,6 +76,10 @@ final class RuleChange {
                 gaining.clear(shard);
             }
         }
+        // Every other formula has a place for every value.
+        if (later instanceof OriginRule) {
+            unplacing.or(losing);
+        }
     }
 
     private void compare(MapCursor earlier, MapCursor later) {

@@ -57,9 +57,22 @@ public sealed interface ShardRule permits ShardRule.Computed, MapRule {
     record Moves(Set<Integer> losing, Set<Integer> gaining) {}
 
     /** A rule that needs no map. */
-    sealed interface Computed extends ShardRule permits Modulo, RangeRule, Crc32Rule, VitessRule {
+    sealed interface Computed extends ShardRule permits Modulo, RangeRule, Crc32Rule, VitessRule, OriginRule, Single {
         /** Describes a shard's values. Where two rules on one column give the same text, the shards hold the same. */
         String share(int shard);
+    }
+
+    /** The rule of a job without shards. */
+    record Single() implements Computed {
+        @Override
+        public String share(int shard) {
+            return "every row";
+        }
+
+        @Override
+        public int shardOf(byte[] encoded, int offset, int length) {
+            return Encoding.isNull(encoded, offset) ? UNPLACED : 0;
+        }
     }
 
     /** The floor modulus of an int, or of a uuid read as an unsigned number. */

@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Sha256;
 import shardproof.common.Shared;
+import shardproof.row.Column;
 import shardproof.row.ColumnType;
 
 /**
@@ -30,6 +31,8 @@ public record ShardScheme(
         @JsonInclude(NON_EMPTY) List<String> names) {
     public static final ShardScheme PLAIN = new ShardScheme(null, List.of(), List.of());
 
+    public static final ShardScheme SINGLE = new ShardScheme(Formula.SINGLE, List.of(), List.of());
+
     /** Every certificate states these lists, so their memory grows with the square of their length. */
     public static final int MAX_LISTED_SHARDS = 2_048;
 
@@ -39,7 +42,10 @@ public record ShardScheme(
     public enum Formula {
         RANGE,
         CRC32,
-        VITESS;
+        VITESS,
+        ORIGIN,
+        /** The job file has no {@code shards}. The key's first column stands in for the shard column, but names no tenant. */
+        SINGLE;
 
         @JsonValue
         public String label() {
@@ -70,6 +76,19 @@ public record ShardScheme(
         return formula != null ? formula.label() : mapSha256 == null ? "modulo" : "map";
     }
 
+    /**
+     * Under {@code origin}, the job's shard column with the default that it has in one shard's source. Null under any other
+     * rule, and for an owner that is no shard.
+     */
+    public static @Nullable Column originOf(Job job, int owner) {
+        ShardScheme scheme = job.shardScheme();
+        if (scheme.formula != Formula.ORIGIN || owner < 0) {
+            return null;
+        }
+        ColumnType type = job.typeOf(job.shardColumn());
+        return new Column(job.shardColumn(), type).withDefault(OriginRule.valueOf(type, scheme.names, owner));
+    }
+
     /** Whether {@code {shard}} matches the same folders for this shard under both. */
     public boolean namesAlike(ShardScheme other, int shard) {
         return nameOf(shard).equals(other.nameOf(shard));
@@ -89,6 +108,13 @@ public record ShardScheme(
                 : this;
     }
 
+    /** A scan may skip a file by the extent that another job has found, so a range needs a column that only the file decides. */
+    void checkRange(Job.@Nullable Range range, String shardColumn) {
+        require(
+                formula != Formula.ORIGIN || range == null || !range.column().equals(shardColumn),
+                "the range cannot be on the column of the rule origin");
+    }
+
     /** The rule of a job without a map. */
     public ShardRule.Computed rule(ColumnType type, int shardCount) {
         return switch (formula) {
@@ -96,6 +122,11 @@ public record ShardScheme(
             case RANGE -> new RangeRule(type, bounds, shardCount);
             case CRC32 -> new Crc32Rule(type, shardCount);
             case VITESS -> new VitessRule(type, names, shardCount);
+            case ORIGIN -> new OriginRule(type, names, shardCount);
+            case SINGLE -> {
+                require(shardCount == 1 && names.isEmpty(), "a job without shards has only the shard 0");
+                yield new ShardRule.Single();
+            }
         };
     }
 

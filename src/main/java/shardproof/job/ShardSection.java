@@ -7,7 +7,12 @@ import shardproof.row.Column;
 import shardproof.row.ColumnType;
 
 /** The job file's {@code shards}. */
-record ShardSection(Setting section, int count, String column, ColumnType type, ShardScheme scheme) {
+record ShardSection(@Nullable Setting section, int count, String column, ColumnType type, ShardScheme scheme) {
+    /** For a job file that has none. */
+    static ShardSection absent(List<Column> columns, List<String> key) {
+        return new ShardSection(null, 1, key.getFirst(), JobRules.typeOf(key.getFirst(), columns), ShardScheme.SINGLE);
+    }
+
     static ShardSection read(Setting section, List<Column> columns, List<String> key) {
         section.withKeys("count", "column", "rule", "map", "bounds", "names");
         int count = (int) section.get("count").number(1, Job.MAX_SHARDS);
@@ -32,7 +37,7 @@ record ShardSection(Setting section, int count, String column, ColumnType type, 
 
     /** Reads the map, which may take seconds. Null under any other rule. */
     byte @Nullable [] loadMap() {
-        return section.get("rule").word().equals("map")
+        return section != null && section.get("rule").word().equals("map")
                 ? MapFile.load(section.get("map").sibling(), type, count)
                 : null;
     }
@@ -43,9 +48,10 @@ record ShardSection(Setting section, int count, String column, ColumnType type, 
             case "range" -> ShardScheme.Formula.RANGE;
             case "crc32" -> ShardScheme.Formula.CRC32;
             case "vitess" -> ShardScheme.Formula.VITESS;
+            case "origin" -> ShardScheme.Formula.ORIGIN;
             default ->
-                throw rule.fault(
-                        "unknown rule '" + rule.text() + "'; the rules are modulo, range, crc32, vitess and map");
+                throw rule.fault("unknown rule '" + rule.text()
+                        + "'; the rules are modulo, range, crc32, vitess, origin and map");
         };
     }
 

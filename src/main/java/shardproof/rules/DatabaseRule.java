@@ -178,7 +178,7 @@ public record DatabaseRule(
                 Code.DATABASE_DIFFERS,
                 finding
                         + (!begun
-                                ? ". To find the keys, export the shard again with an exporter that keeps every value exactly, and run verify."
+                                ? ". To find the keys and columns, copy the job file under another `name`, remove its source's `path` and `rows`, and run verify, which then compares the table itself with the archive."
                                 : ", as the job now reads it. Export the shard again and run verify, unless a released row has already been deleted. In that case, "
                                         + FINISH_THE_DELETION));
     }

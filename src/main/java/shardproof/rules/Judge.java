@@ -21,6 +21,9 @@ public final class Judge {
     public static final Refusal NOT_COVERED =
             new Refusal(Code.RESULTS_INCONSISTENT, "the results do not cover the listed files exactly once");
 
+    private static final String REPEATS_ON_BOTH_SIDES =
+            "both sides hold the same rows, and so repeat these keys alike: check that the job's key is the table's";
+
     private static final int FAULTS_IN_REASON = 20;
 
     /** The objections that are only about what other readers would get. */
@@ -256,7 +259,7 @@ public final class Judge {
             return inconsistent("a second read gave other rows than the first");
         }
         if (drilled.offendingKeys() > 0) {
-            return Ruling.of(Verdict.MISMATCH, null);
+            return new Ruling(Verdict.MISMATCH, null, facts.differs() ? null : REPEATS_ON_BOTH_SIDES);
         }
         if (sides.unequal() > 0 || facts.differs() || drilled.repeats() != sides.repeats()) {
             return inconsistent("the digests disagree, but the join found no offending key");

@@ -58,13 +58,16 @@ public final class DatabaseDraft {
                 text,
                 "# range: {column: NAME, before: VALUE}",
                 "if only some rows are archived, or others are still written");
-        JobDraft.line(text, "shards:", "");
-        JobDraft.line(text, "  count: " + shardCount, "");
-        JobDraft.line(text, "  column: " + JobDraft.name(placing), "must be part of the key");
-        JobDraft.line(
-                text,
-                "  rule: " + (modulo ? "modulo" : "crc32"),
-                shardCount == 1 ? "there is only one shard" : "a guess, which plan tests");
+        if (shardCount > 1) {
+            JobDraft.line(text, "shards:", "");
+            JobDraft.line(text, "  count: " + shardCount, "");
+            JobDraft.line(text, "  column: " + JobDraft.name(placing), "must be part of the key");
+            JobDraft.line(text, "  rule: " + (modulo ? "modulo" : "crc32"), "a guess, which plan tests");
+            JobDraft.line(
+                    text,
+                    "  # rule: origin",
+                    "if no column tells the shards apart: add one, such as db: int, to columns and key, and name it here");
+        }
         JobDraft.line(text, "source:", "");
         JobDraft.setting(text, "database", url);
         JobDraft.setting(text, "table", table);

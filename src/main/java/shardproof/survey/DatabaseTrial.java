@@ -7,18 +7,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.format.RowReader;
 import shardproof.input.InputException;
 import shardproof.input.database.Database;
+import shardproof.input.database.DatabaseTable;
 import shardproof.input.database.RowSelection;
+import shardproof.input.database.SharedTables;
 import shardproof.input.database.SliceRows;
 import shardproof.input.database.TableSize;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.ShardRule;
+import shardproof.job.ShardScheme;
 import shardproof.job.SourceDatabase;
 import shardproof.scan.RowScanner;
 
@@ -40,6 +44,7 @@ final class DatabaseTrial {
     private final Problems problems;
     private final List<String> notes;
     private final Map<String, Double> secondsByServer = new HashMap<>();
+    private final SharedTables sharedTables = new SharedTables();
     private long rows;
     private long bytes;
 
@@ -87,6 +92,12 @@ final class DatabaseTrial {
             RowSelection selection = RowSelection.of(database.inspect(source.table()), job, shard);
             if (job.sources().get(shard).readsDatabase()) {
                 database.requireNoUnseenLag(selection.table());
+            }
+            DatabaseTable table = selection.table();
+            if (ShardScheme.originOf(job, shard) != null) {
+                Optional.ofNullable(sharedTables.refusal(
+                                job, shard, table, database.origin(table), database.position(table)))
+                        .ifPresent(shared -> problems.add(shared.code(), shared.reason()));
             }
             var first = new SliceRows(database, selection, database.firstSlice(selection, SAMPLE_ROWS));
             scanner.scan(first, new FileRole.Data(shard, shard, Map.of()), RowReader.RowGroups.ALL, null, batch -> {

@@ -24,6 +24,7 @@ import shardproof.input.archive.ArchiveTable;
 import shardproof.input.table.TableProjection;
 import shardproof.job.Layout;
 import shardproof.job.Locations;
+import shardproof.job.ShardScheme;
 import shardproof.job.ShardSet;
 import shardproof.job.SourcePattern;
 import shardproof.job.Surroundings;
@@ -121,20 +122,33 @@ public final class Drafter {
         List<SourceShape> shapes = SourceShape.candidates(source.top(), folders, rds.isPresent());
         // Which folders hold a column depends on the pattern, and those columns may bear on every other guess.
         List<String> earlier = List.copyOf(warnings);
-        JobDraft first = guess(source, archive, rds, folders, shapes, sourceFiles, archiveFiles);
+        JobDraft first = guess(source, archive, rds, folders, shapes, sourceFiles, archiveFiles, null);
         List<Excerpt> whole = FolderColumns.addTo(sourceFiles, new SourcePattern(first.sourcePattern()));
-        if (whole.equals(sourceFiles)) {
+        Optional<OriginGuess> origin = first.sharding().rule().fits()
+                ? Optional.empty()
+                : OriginGuess.find(first.sharding(), whole, archiveFiles);
+        if (whole.equals(sourceFiles) && origin.isEmpty()) {
             return first;
         }
         warnings.retainAll(earlier);
-        warnings.add(
-                "The source's folders hold the columns %s. If one is no column of the table, move it from columns to source.uncompared."
-                        .formatted(Sets.difference(
-                                new TreeSet<>(Excerpt.names(whole)), Set.copyOf(Excerpt.names(sourceFiles)))));
+        if (!whole.equals(sourceFiles)) {
+            warnings.add(
+                    "The source's folders hold the columns %s. If one is no column of the table, move it from columns to source.uncompared."
+                            .formatted(Sets.difference(
+                                    new TreeSet<>(Excerpt.names(whole)), Set.copyOf(Excerpt.names(sourceFiles)))));
+        }
         List<SourceShape> chosen = shapes.stream()
                 .filter(shape -> shape.pattern().equals(first.sourcePattern()))
                 .toList();
-        return guess(source, archive, rds, folders, chosen, whole, archiveFiles);
+        return guess(
+                source,
+                archive,
+                rds,
+                folders,
+                chosen,
+                origin.map(it -> it.addTo(whole)).orElse(whole),
+                archiveFiles,
+                origin.map(OriginGuess::sharding).orElse(null));
     }
 
     private JobDraft guess(
@@ -144,7 +158,8 @@ public final class Drafter {
             List<String> folders,
             List<SourceShape> shapes,
             List<Excerpt> storedInSource,
-            List<Excerpt> storedInArchive)
+            List<Excerpt> storedInArchive,
+            @Nullable Sharding known)
             throws IOException {
         Map<String, String> sourceRenames = Renames.within(storedInSource, storedInArchive);
         List<Excerpt> sourceFiles =
@@ -171,7 +186,9 @@ public final class Drafter {
         List<TypeGuess> pathColumnsFirst = candidates.stream()
                 .sorted(Comparator.comparing(column -> !archiveShape.columns().contains(column.name())))
                 .toList();
-        Sharding sharding = sharding(source, folders, shapes, rds.isPresent(), sourceFiles, pathColumnsFirst);
+        Sharding sharding = known != null
+                ? known
+                : sharding(source, folders, shapes, rds.isPresent(), sourceFiles, pathColumnsFirst);
         List<String> placing = candidates.stream()
                 .map(TypeGuess::name)
                 .filter(name -> name.equals(sharding.rule().column())
@@ -283,11 +300,10 @@ public final class Drafter {
             return found.get();
         }
         warnings.add("No folders of " + source.top() + " look like shards, so the job takes it as one shard.");
-        RuleGuess any = RuleGuess.of(columns, files, _ -> 0, 1, List.of());
         return new Sharding(
                 rds ? SourceShape.ofOneShard(source.top(), folders) : Locations.literal(source.top()),
                 List.of(0),
-                new RuleGuess(any.column(), 1, any.scheme(), any.fits(), "there is only one shard"));
+                new RuleGuess(columns.getFirst().name(), 1, ShardScheme.SINGLE, true, ""));
     }
 
     private Side list(String top) throws IOException {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.job.Assumption;
 import shardproof.job.Job;
 import shardproof.job.Locations;
+import shardproof.job.ShardScheme;
 import shardproof.job.ShardSet;
 import shardproof.job.TableSettings;
 
@@ -55,6 +56,10 @@ public final class JobDraft {
         this.table = table;
         this.proposals = proposals;
         this.warnings = List.copyOf(warnings);
+    }
+
+    Sharding sharding() {
+        return sharding;
     }
 
     String sourcePattern() {
@@ -105,21 +110,8 @@ public final class JobDraft {
                 differences.defaults(),
                 JobDraft::name,
                 "a file that lacks these holds this value there");
-        line(text, "shards:", "");
-        line(text, "  count: " + rule.count(), exported.size() + " found");
-        line(text, "  column: " + name(rule.column()), "must be part of the key");
-        line(text, "  rule: " + rule.ruleName(), rule.evidence());
-        if (!rule.scheme().names().isEmpty()) {
-            String names =
-                    rule.scheme().names().stream().map(JobDraft::quote).collect(Collectors.joining(", ", "[", "]"));
-            line(text, "  names: " + names, "what {shard} matches, from shard 0 on");
-        }
-        if (!rule.fits()) {
-            line(text, "  map: " + MAP_FILE, "'shardproof map' writes it from the source");
-            line(
-                    text,
-                    "  # bounds: [1000, 5000]",
-                    "with 'rule: range' and no map, if each shard holds a range of values");
+        if (!rule.scheme().equals(ShardScheme.SINGLE)) {
+            shards(text, rule, exported);
         }
         line(text, "source:", "");
         if (exported.size() == rule.count()) {
@@ -152,6 +144,25 @@ public final class JobDraft {
                 "once you have checked this with the store's own tools");
         line(text, "offenderCap: " + Job.DEFAULT_OFFENDER_CAP, "offending keys listed for each shard");
         return text.toString();
+    }
+
+    private static void shards(StringBuilder text, RuleGuess rule, List<Integer> exported) {
+        line(text, "shards:", "");
+        line(text, "  count: " + rule.count(), exported.size() + " found");
+        line(text, "  column: " + name(rule.column()), "must be part of the key");
+        line(text, "  rule: " + rule.ruleName(), rule.evidence());
+        if (!rule.scheme().names().isEmpty()) {
+            String names =
+                    rule.scheme().names().stream().map(JobDraft::quote).collect(Collectors.joining(", ", "[", "]"));
+            line(text, "  names: " + names, "what {shard} matches, from shard 0 on");
+        }
+        if (!rule.fits()) {
+            line(text, "  map: " + MAP_FILE, "'shardproof map' writes it from the source");
+            line(
+                    text,
+                    "  # bounds: [1000, 5000]",
+                    "with 'rule: range' and no map, if each shard holds a range of values");
+        }
     }
 
     static void archive(

@@ -58,7 +58,7 @@ class OrdinaryFilesTest {
                 .contains("Warning: column 'month'", ReadWarning.ADVICE);
 
         assertThat(site.verify().path("warnings").findValuesAsString("kind")).containsExactly(kinds.split(" "));
-        String statement = Envelope.claimed(Files.readString(evidence.resolve("shard-0.json")));
+        String statement = Envelope.claimed(Files.readString(evidence.resolve("shard-0.certificate.json")));
         assertThat(Certificate.warningsIn(statement))
                 .extracting(ReadWarning::kind)
                 .containsExactly(kinds.split(" "));

@@ -117,7 +117,8 @@ class JudgeTest {
         assertRefused("second read");
 
         drilled = new Judge.Drilled(ROWS, ROWS, 1, 1);
-        assertThat(decide()).isEqualTo(new Judge.Ruling(MISMATCH, null, null));
+        assertThat(decide()).returns(MISMATCH, Judge.Ruling::verdict).returns(null, Judge.Ruling::code);
+        assertThat(decide().reason()).contains("both sides");
 
         drilled = new Judge.Drilled(ROWS, ROWS, 1, 0);
         assertThat(decide().verdict()).isEqualTo(VERIFIED);

@@ -87,7 +87,7 @@ public final class TableRead {
      * finds nothing once the user has lost that schema, or has another search path.
      */
     public CompletableFuture<DatabaseResult.TableCount> count(@Nullable TableContent earlier) {
-        return session.run(count).exceptionallyCompose(failure -> {
+        return session.run(count).thenApply(this::requireOwn).exceptionallyCompose(failure -> {
             if (earlier == null || refusalOf(failure).code() != Code.SOURCE_ABSENT) {
                 return CompletableFuture.failedFuture(failure);
             }
@@ -105,6 +105,12 @@ public final class TableRead {
                                                         + " is still there, but the job's name for it finds no table. Restore that name, or the user's search path.")));
                     });
         });
+    }
+
+    private DatabaseResult.TableCount requireOwn(DatabaseResult.TableCount found) {
+        require(session.sharedTables.refusal(
+                session.job, count.shard(), found.selection().table(), found.origin(), found.server()));
+        return found;
     }
 
     /** All that it finds comes from one table on one server, which is that of its count. */

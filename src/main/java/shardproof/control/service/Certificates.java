@@ -14,6 +14,7 @@ import shardproof.common.Json;
 import shardproof.common.ReadWarning;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
+import shardproof.job.ShardScheme;
 import shardproof.job.SideSettings;
 import shardproof.reconcile.Digest;
 import shardproof.rules.Bindings;
@@ -106,7 +107,7 @@ public final class Certificates {
         terms.columns().forEach(column -> columns.put(column.name(), column.typeText()));
         root.set("key", Json.MAPPER.valueToTree(terms.key()));
         Placing placing = terms.placing();
-        if (placing != null) {
+        if (placing != null && !placing.scheme().equals(ShardScheme.SINGLE)) {
             ObjectNode shards = root.putObject("shards")
                     .put("count", placing.shardCount())
                     .put("column", placing.column())

@@ -47,7 +47,11 @@ final class ColumnBinding {
         sources = new Source[positions.length];
     }
 
-    static ColumnBinding of(DatabaseTable table, List<Column> columns, ReadOptions options) throws InputException {
+    static ColumnBinding of(DatabaseTable table, List<Column> wanted, ReadOptions options) throws InputException {
+        Column origin = options.origin();
+        List<Column> columns = wanted.stream()
+                .map(column -> origin != null && origin.withDefault(null).equals(column) ? origin : column)
+                .toList();
         int[] positions;
         try {
             positions = ColumnMatch.positions(columns, table.columnNames(), options, Set.of(), "the table");

@@ -156,7 +156,8 @@ final class PostgresDialect extends Dialect {
     @Override
     List<String> origin(Sql sql, DatabaseTable table) throws SQLException {
         return sql.rows(
-                        "SELECT " + SERVER_NAME + ", ?::text, ?::text::regclass::oid",
+                        "SELECT " + SERVER_NAME
+                                + ", ?::text, pg_catalog.current_database()::text, ?::text::regclass::oid",
                         position(sql).identifier(),
                         table.qualifiedName())
                 .getFirst();

@@ -247,7 +247,8 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
     private @Nullable String whyKeep(@Nullable Near unsafe) {
         if (unsafe != null) {
             return "the rows of " + ObligationText.describe(unsafe.obligation()) + " are not proved anywhere else"
-                    + (unsafe.safety() == Safety.UNSEEN ? ", since only one worker has looked for them" : "");
+                    + (unsafe.safety() == Safety.UNSEEN ? ", since only one worker has looked for them" : "")
+                    + (unsafe.isRelease() ? "" : " (if nothing was deleted on it, `withdraw` ends it)");
         }
         if (job.sources().stream().anyMatch(Job.Source::readsDatabase)) {
             return "a database may be a replica that lags, or may have had rows deleted";
