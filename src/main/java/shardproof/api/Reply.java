@@ -154,6 +154,9 @@ public interface Reply {
     @SuppressWarnings("ArrayRecordComponent")
     record Content(byte[] bytes) {}
 
+    /** The first of the objects that were asked for, and at least one. One that is lost is empty. */
+    record Contents(List<byte[]> objects) {}
+
     /** {@code publicKey} is Ed25519, as PEM. In each of the {@code jobsWithAlarms}, a shard has an alarm or lacks released rows. */
     record Deployment(
             String id,

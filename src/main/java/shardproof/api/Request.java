@@ -471,19 +471,34 @@ public sealed interface Request<R> {
         }
     }
 
+    /** Moves objects that are named by their hashes to or from the work store. A follower answers it by itself. */
+    sealed interface Transfer<R> extends Request<R> {}
+
+    /** Reads objects of the evidence, by their SHA-256 in hex. */
+    @Route("/v1/export-nodes")
+    record ExportNodes(List<String> names) implements Transfer<Reply.Contents> {}
+
     /** Keeps a node of a manifest's tree under its own SHA-256, as after an {@link Import}. */
     @SuppressWarnings("ArrayRecordComponent")
     @Route("/v1/import-node")
-    record ImportNode(byte[] bytes) implements Request<Reply.Done> {}
+    record ImportNode(byte[] bytes) implements Transfer<Reply.Done> {}
 
-    /** Reads one run of a key index that an {@link Export} names. The reply is empty if the work store has lost it. */
+    /** The same for several small ones. */
+    @Route("/v1/import-nodes")
+    record ImportNodes(List<byte[]> objects) implements Transfer<Reply.Done> {}
+
+    /**
+     * Reads a piece of one run of a key index that an {@link Export} names. The reply is empty if the work store has lost it.
+     *
+     * @param offset 0, or where the last piece has ended
+     */
     @Route("/v1/export-keys")
-    record ExportKeys(String name, Ref run) implements Request<Reply.Content> {}
+    record ExportKeys(String name, Ref run, long offset) implements Transfer<Reply.Content> {}
 
-    /** Keeps such a run, as after an {@link Import}. */
+    /** Keeps such a run, as after an {@link Import}. Its pieces come in order, and the first holds at least its index. */
     @SuppressWarnings("ArrayRecordComponent")
     @Route("/v1/import-keys")
-    record ImportKeys(Ref run, byte[] bytes) implements Request<Reply.Done> {}
+    record ImportKeys(Ref run, long offset, byte[] bytes) implements Transfer<Reply.Done> {}
 
     /** A step in fetching every offending key. */
     sealed interface OfFullList<R> extends Request<R> {

@@ -2,10 +2,10 @@ package shardproof.cli;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Reply;
@@ -16,6 +16,7 @@ import shardproof.certificate.License;
 import shardproof.cli.client.Connection;
 import shardproof.cli.output.GateReport;
 import shardproof.cli.output.Text;
+import shardproof.common.Parallel;
 import shardproof.evidence.EvidenceFolder;
 import shardproof.evidence.GuardList;
 import shardproof.evidence.ServiceEvidence;
@@ -28,6 +29,18 @@ record ReleasedShards(
         Connection service,
         WaiveOption waive,
         @Nullable EvidenceFolder folder) {
+    /** Each checks two signatures, and waits for three files to be flushed. */
+    private static final int SHARDS_AT_ONCE = 16;
+
+    private record Saved(
+            List<FileEntry> entries,
+            Certificate certificate,
+            @Nullable ComparedTable table) {
+        List<String> files() {
+            return entries.stream().map(FileEntry::path).toList();
+        }
+    }
+
     /** Takes each shard's outcome, and returns an exit code. */
     interface Listener {
         int accept(GateReport.Shard shard);
@@ -46,42 +59,86 @@ record ReleasedShards(
 
     private int release(Request.Check request, Listener listener, @Nullable GuardList guards) throws IOException {
         var evidence = new ServiceEvidence(service);
+        List<Reply.Outcome> outcomes =
+                waive.check(command, service, request.withId(UUID.randomUUID().toString()), folder);
         int exitCode = ExitCode.OK;
-        for (Reply.Outcome outcome :
-                waive.check(command, service, request.withId(UUID.randomUUID().toString()), folder)) {
-            int shard = outcome.shard();
-            if (outcome.refusal() != null) {
-                command.remark("Shard " + shard + " is NOT released: " + Text.refusal(outcome));
-                exitCode = Ints.max(
+        for (int done = 0; done < outcomes.size(); ) {
+            List<Reply.Outcome> next = outcomes.subList(done, Math.min(done + ServiceEvidence.BATCH, outcomes.size()));
+            List<String> names = next.stream()
+                    .flatMap(outcome -> pagesOf(outcome).stream())
+                    .limit(ServiceEvidence.BATCH)
+                    .toList();
+            ServiceEvidence.Some pages = evidence.readSome(names);
+            List<Reply.Outcome> group = withinPages(next, pages.count());
+            List<Optional<Saved>> saved = Parallel.map(
+                    group,
+                    SHARDS_AT_ONCE,
+                    outcome ->
+                            outcome.refusal() == null ? Optional.of(save(outcome, evidence, pages)) : Optional.empty());
+            for (int number = 0; number < group.size(); number++) {
+                Reply.Outcome outcome = group.get(number);
+                Saved release = saved.get(number).orElse(null);
+                exitCode = Math.max(
                         exitCode,
-                        ExitCode.of(requireNonNull(outcome.code())),
-                        listener.accept(GateReport.Shard.refused(outcome)));
-                continue;
+                        release == null
+                                ? reportRefusal(outcome, listener)
+                                : report(outcome, release, listener, guards));
             }
-            List<FileEntry> entries = evidence.deletableFiles(outcome);
-            List<String> files = entries.stream().map(FileEntry::path).toList();
-            Certificate certificate = evidence.certificate(outcome.signed());
-            List<String> places = requireNonNull(outcome.at());
-            ComparedTable table = evidence.receipt(outcome.signed()).database();
-            if (folder != null) {
-                folder.save(shard, outcome.signed());
-                folder.saveSourceFiles(shard, files);
-                Objects.requireNonNull(guards).add(entries, places);
-                if (table != null && table.script() != null) {
-                    folder.saveScript(shard, evidence.readChecked(table.script().sha256()));
-                }
-            }
-            command.remark("Shard " + shard + " is released. "
-                    + (certificate.readsDatabase()
-                            ? ""
-                            : "Source files that may go: " + Text.count(files.size()) + ". ")
-                    + License.describe(certificate, table) + certificate.describeGivenUp()
-                    + describePlace(certificate, places));
-            exitCode = Math.max(
-                    exitCode,
-                    listener.accept(GateReport.Shard.passed(certificate, files).withDatabase(table)));
+            done += group.size();
         }
         return exitCode;
+    }
+
+    /** The first outcomes that have no more than so many pages together, and at least one. That bounds the files in memory. */
+    private static List<Reply.Outcome> withinPages(List<Reply.Outcome> outcomes, int pages) {
+        int count = 1;
+        int room = pages - pagesOf(outcomes.getFirst()).size();
+        while (count < outcomes.size() && pagesOf(outcomes.get(count)).size() <= room) {
+            room -= pagesOf(outcomes.get(count++)).size();
+        }
+        return outcomes.subList(0, count);
+    }
+
+    private static List<String> pagesOf(Reply.Outcome outcome) {
+        return Objects.requireNonNullElse(outcome.deletable(), List.of());
+    }
+
+    private Saved save(Reply.Outcome outcome, ServiceEvidence evidence, ServiceEvidence.Some pages) throws IOException {
+        var saved = new Saved(
+                evidence.deletableFiles(outcome, pages.found()),
+                evidence.certificate(outcome.signed()),
+                evidence.receipt(outcome.signed()).database());
+        ComparedTable table = saved.table();
+        if (folder != null) {
+            folder.save(outcome.shard(), outcome.signed());
+            folder.saveSourceFiles(outcome.shard(), saved.files());
+            if (table != null && table.script() != null) {
+                folder.saveScript(
+                        outcome.shard(), evidence.readChecked(table.script().sha256()));
+            }
+        }
+        return saved;
+    }
+
+    private int reportRefusal(Reply.Outcome outcome, Listener listener) {
+        command.remark("Shard " + outcome.shard() + " is NOT released: " + Text.refusal(outcome));
+        return Math.max(
+                ExitCode.of(requireNonNull(outcome.code())), listener.accept(GateReport.Shard.refused(outcome)));
+    }
+
+    private int report(Reply.Outcome outcome, Saved saved, Listener listener, @Nullable GuardList guards)
+            throws IOException {
+        List<String> places = requireNonNull(outcome.at());
+        List<String> files = saved.files();
+        Certificate certificate = saved.certificate();
+        if (guards != null) {
+            guards.add(saved.entries(), places);
+        }
+        command.remark("Shard " + outcome.shard() + " is released. "
+                + (certificate.readsDatabase() ? "" : "Source files that may go: " + Text.count(files.size()) + ". ")
+                + License.describe(certificate, saved.table()) + certificate.describeGivenUp()
+                + describePlace(certificate, places));
+        return listener.accept(GateReport.Shard.passed(certificate, files).withDatabase(saved.table()));
     }
 
     /** A URL names a file in whichever store the deleting tool is set up for, which this command cannot see. */

@@ -32,6 +32,7 @@ import shardproof.common.Urls;
  * Sends each request to whichever control node leads, or through a follower if the leader is out of reach. A request has no time limit, since a listing may take minutes.
  * Instead, while it waits, the client asks on the side who leads: it repeats the request as soon as another node does,
  * and gives up once none has for some seconds. It also repeats a request whose connection has gone silent.
+ * A {@link Request.Transfer} goes to a follower first.
  */
 public final class ClusterClient implements Api {
     /** Longer than a worker's poll, so that idle workers send no probes. */
@@ -40,6 +41,9 @@ public final class ClusterClient implements Api {
     private static final Duration PROBE_EVERY = Duration.ofMillis(400);
     private static final Duration TIMEOUT = Duration.ofSeconds(6);
     private static final Duration RETRY_GAP = Duration.ofMillis(50);
+
+    /** A transfer goes to the leader instead if a follower takes this long, and a second more for each MiB that it is sent. */
+    private static final Duration FOLLOWER_WAIT = Duration.ofSeconds(15);
 
     /** A firewall may have forgotten several kept connections at once. */
     private static final int MAX_SILENCES = 6;
@@ -148,6 +152,14 @@ public final class ClusterClient implements Api {
         R run() throws InterruptedException {
             byte[] body = transport.body(request);
             finder.keepWarm();
+            URI follower = request instanceof Request.Transfer ? finder.anyFollower() : null;
+            if (follower != null) {
+                try {
+                    return interpret(sendToFollower(follower, body));
+                } catch (IOException | UnavailableException e) {
+                    finder.passOver(follower);
+                }
+            }
             resetDeadline();
             URI server = finder.presumed();
             while (true) {
@@ -192,6 +204,20 @@ public final class ClusterClient implements Api {
             } catch (ExecutionException e) {
                 Throwable cause = Throwables.getCauseAs(e, Throwable.class);
                 throw new IOException(String.valueOf(cause), cause);
+            } finally {
+                exchange.cancel(true);
+            }
+        }
+
+        private ControlTransport.Response sendToFollower(URI follower, byte[] body)
+                throws IOException, InterruptedException {
+            var exchange = new FutureTask<>(
+                    () -> transport.post(follower, Routes.path(request.getClass()), body, false, null, new Exchange()));
+            ControlTransport.THREADS.execute(exchange);
+            try {
+                return exchange.get(FOLLOWER_WAIT.toSeconds() + (body.length >> 20), TimeUnit.SECONDS);
+            } catch (ExecutionException | TimeoutException e) {
+                throw new IOException(e);
             } finally {
                 exchange.cancel(true);
             }

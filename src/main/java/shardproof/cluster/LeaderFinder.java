@@ -92,6 +92,19 @@ final class LeaderFinder {
         return leader;
     }
 
+    /** Any node that has last said that it follows, and has not failed since; or null. */
+    synchronized @Nullable URI anyFollower() {
+        List<URI> followers = nodes.keySet().stream().filter(this::relays).toList();
+        return followers.isEmpty()
+                ? null
+                : followers.get(ThreadLocalRandom.current().nextInt(followers.size()));
+    }
+
+    /** Passes a follower over until it answers a probe again. */
+    synchronized void passOver(URI follower) {
+        Objects.requireNonNull(nodes.get(follower)).answer = new Answer(Kind.SILENT, "no answer", List.of());
+    }
+
     /** Keeps a connection open to each follower, so that a new leader need not do every client's handshake at once. */
     synchronized void keepWarm() {
         long now = System.nanoTime();

@@ -23,6 +23,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Api;
+import shardproof.api.Reply;
+import shardproof.api.Request;
 import shardproof.api.Service;
 import shardproof.cluster.access.PeerRevocations;
 import shardproof.cluster.access.RecordedRevocations;
@@ -33,6 +35,7 @@ import shardproof.cluster.http.Backend;
 import shardproof.cluster.http.ControlTransport;
 import shardproof.cluster.http.NodeHealth;
 import shardproof.control.ControlService;
+import shardproof.control.custody.export.Transfers;
 import shardproof.control.runtime.Followers;
 import shardproof.job.TopFolders;
 import shardproof.ledger.Command;
@@ -130,6 +133,16 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
             throw new NotLeaderException("this node trusts no other yet, and so passes no request on");
         }
         return leaderClients.getUnchecked(caller).reporting(answeredIn);
+    }
+
+    /** A node that is cut off or catching up may not know of a revocation. One that lags may look for a run in a former scratch. */
+    @Override
+    public <R> Optional<R> transfer(Request.Transfer<R> request) {
+        if (health().state() != NodeHealth.State.FOLLOWER || !trustsPeers()) {
+            return Optional.empty();
+        }
+        return Optional.of(new Transfers(store, config.work(), ledger).answer(request))
+                .filter(reply -> !(reply instanceof Reply.Content piece && piece.bytes().length == 0));
     }
 
     @Override

@@ -23,7 +23,7 @@ import shardproof.common.Refusal;
 import shardproof.control.custody.erase.ArchiveTurns;
 import shardproof.control.custody.erase.Erasing;
 import shardproof.control.custody.export.JobExport;
-import shardproof.control.custody.export.KeyTransfer;
+import shardproof.control.custody.export.Transfers;
 import shardproof.control.custody.release.Statements;
 import shardproof.control.runtime.Alarms;
 import shardproof.control.runtime.Environment;
@@ -135,9 +135,8 @@ final class Coordinator implements Service {
                 giveWay(Rival.auditsOf(request.job().name()))
                         .thenCompose(turn -> change(caller, () -> audit(caller, request)));
             case Request.Import request -> change(caller, () -> new Imports(intake).restore(caller, request, name));
-            case Request.ImportNode request -> read(() -> intake.keepEvidence(request.bytes()));
-            case Request.ExportKeys request -> read(() -> new KeyTransfer(environment, ledger).export(request));
-            case Request.ImportKeys request -> read(() -> new KeyTransfer(environment, ledger).keep(request));
+            case Request.Transfer<?> request ->
+                read(() -> new Transfers(environment.store(), environment.workFolder(), ledger).answer(request));
             case Request.Forget request -> change(caller, () -> forget(caller, request.name(), name));
             case Request.Ending request -> change(caller, () -> acts(drivers).end(caller, request, name));
             case Request.Erase request -> oblige(caller, () -> erase(caller, request, name));

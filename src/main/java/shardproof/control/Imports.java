@@ -17,7 +17,7 @@ import shardproof.certificate.ActVolume;
 import shardproof.certificate.BadEvidenceException;
 import shardproof.common.BadInputException;
 import shardproof.control.custody.export.JobExport;
-import shardproof.control.custody.export.KeyTransfer;
+import shardproof.control.custody.export.Transfers;
 import shardproof.control.runtime.Appender;
 import shardproof.control.runtime.Futures;
 import shardproof.control.service.HeapBudget;
@@ -127,7 +127,8 @@ record Imports(Intake intake) {
     /** A job without a release gives way to the bundle's, and its scratch goes. Its obligations stay, and need their key indexes. */
     private void keepKeys(@Nullable JobState kept) {
         if (kept != null && kept.lastReleases().isEmpty()) {
-            new KeyTransfer(intake.environment(), intake.ledger()).outlast(kept);
+            new Transfers(intake.environment().store(), intake.environment().workFolder(), intake.ledger())
+                    .outlast(kept);
         }
     }
 

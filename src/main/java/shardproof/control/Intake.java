@@ -118,7 +118,7 @@ record Intake(
         });
     }
 
-    Reply.Done keepEvidence(byte[] content) {
+    private Reply.Done keepEvidence(byte[] content) {
         try {
             evidence.put(content);
             return new Reply.Done();

@@ -1,5 +1,6 @@
 package shardproof.evidence;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.FileAlreadyExistsException;
@@ -16,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Api;
@@ -32,12 +34,14 @@ import shardproof.common.PrivateFiles;
 import shardproof.common.TemporaryFolder;
 import shardproof.control.custody.export.JobExport;
 import shardproof.job.ShardSet;
+import shardproof.manifest.Page;
 import shardproof.rules.Placing;
 import shardproof.rules.Release;
 
 /** A ZIP file that holds an {@link EvidenceFolder} of a job's releases, and their {@link SealedExport}. */
 public final class Bundle implements AutoCloseable {
     private static final int PARALLEL_UPLOADS = 8;
+    private static final int UPLOAD_BYTES = 1 << 20;
 
     private final Path file;
     private final FileSystem zip;
@@ -90,15 +94,17 @@ public final class Bundle implements AutoCloseable {
         }
         try (var drafts = TemporaryFolder.in(file.toAbsolutePath().resolveSibling(""))) {
             Path draft = drafts.path().resolve("bundle.zip");
-            // Without temporary files, every entry would stay in memory until the end.
-            try (FileSystem zip = FileSystems.newFileSystem(draft, Map.of("create", true, "useTempFile", true))) {
+            // Encrypted bytes do not compress, and the attempt would take seconds.
+            try (FileSystem zip = openDraft(draft, false)) {
+                var sealed = new SealedExport(new EvidenceFolder(zip.getPath("/")));
+                sealed.write(export, passphrase);
+                SealedExport.heapAdvice(Files.size(sealed.file())).ifPresent(warnings);
+            }
+            try (FileSystem zip = openDraft(draft, true)) {
                 var folder = new EvidenceFolder(zip.getPath("/"));
                 copyEvidence(export, new EvidenceExport(new ServiceEvidence(api), folder));
                 SealedObjects.sealIn(folder, export);
                 new BundledKeys(folder, export).save(api);
-                var sealed = new SealedExport(folder);
-                sealed.write(export, passphrase);
-                SealedExport.heapAdvice(Files.size(sealed.file())).ifPresent(warnings);
                 new CustodyEvidence(export).warnOfLosses(folder, warnings);
             }
             // The cluster may be switched off on the strength of this file.
@@ -112,6 +118,12 @@ public final class Bundle implements AutoCloseable {
             throw LostOutputException.of(file, e);
         }
         return export.shards();
+    }
+
+    /** Without temporary files, every entry would stay in memory until the end. */
+    private static FileSystem openDraft(Path draft, boolean compress) throws IOException {
+        return FileSystems.newFileSystem(
+                draft, Map.of("create", true, "useTempFile", true, "noCompression", !compress));
     }
 
     /** The refusal to write over a file. */
@@ -190,10 +202,31 @@ public final class Bundle implements AutoCloseable {
 
     private void uploadEvidence(JobExport export, SealedObjects objects, Api api) throws IOException {
         var _ = Parallel.map(
-                List.copyOf(objects.names()),
+                Lists.partition(List.copyOf(objects.names()), ServiceEvidence.BATCH),
                 PARALLEL_UPLOADS,
-                name -> upload(objects, name, api).isPresent());
+                names -> upload(objects, names, api));
         new BundledKeys(folder(), export).upload(api);
+    }
+
+    /** Small objects share their requests. */
+    private static boolean upload(SealedObjects objects, List<String> names, Api api) throws IOException {
+        List<byte[]> small = new ArrayList<>();
+        long bytes = 0;
+        for (String name : names) {
+            byte[] content = objects.find(name).orElse(null);
+            if (content != null && content.length > UPLOAD_BYTES) {
+                api.call(new Request.ImportNode(content));
+            } else if (content != null) {
+                small.add(content);
+                bytes += content.length;
+            }
+            if (!small.isEmpty() && (bytes > UPLOAD_BYTES || name.equals(names.getLast()))) {
+                api.call(new Request.ImportNodes(List.copyOf(small)));
+                small.clear();
+                bytes = 0;
+            }
+        }
+        return true;
     }
 
     private static Optional<byte[]> upload(SealedObjects objects, String name, Api api) throws IOException {
@@ -213,6 +246,14 @@ public final class Bundle implements AutoCloseable {
     }
 
     private static void copyEvidence(JobExport export, EvidenceExport target) throws IOException {
+        // One request for each shard would take minutes.
+        target.copyEach(export.releases().values().stream()
+                .flatMap(List::stream)
+                .map(Release::basis)
+                .flatMap(basis -> Stream.concat(
+                        Stream.of(basis.manifest()),
+                        basis.source().pages().stream().map(Page::sha256)))
+                .toList());
         List<@Nullable Placing> placings = new ArrayList<>();
         for (Map.Entry<Integer, List<Release>> shard : export.releases().entrySet()) {
             List<Release> releases = shard.getValue();

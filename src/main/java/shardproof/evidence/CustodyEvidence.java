@@ -2,7 +2,6 @@ package shardproof.evidence;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.HashMap;
@@ -27,9 +26,6 @@ import shardproof.task.ListIndex;
 
 /** The evidence that a job's custody names. An audit of the bundle needs it, and so do the gates of a restored ledger. */
 final class CustodyEvidence {
-    /** Lists grow with the erased rows. */
-    private static final long MAX_LIST_BYTES = 1L << 30;
-
     private final JobExport export;
     private final Custody custody;
     private final Map<String, Boolean> wholeNodes = new HashMap<>();
@@ -45,6 +41,10 @@ final class CustodyEvidence {
                 .filter(each -> each.isOpen() || each.covers())
                 .toList();
         EvidenceNames names = EvidenceNames.ofRecords(custody.lineage(needed));
+        // The export holds the job's own map.
+        target.copyEach(Stream.concat(names.roots().stream(), names.pages().stream())
+                .filter(name -> !name.equals(export.job().mapSha256()))
+                .toList());
         for (String root : names.roots()) {
             copyWithPages(root, target);
             target.copyArchive(root);
@@ -52,10 +52,6 @@ final class CustodyEvidence {
         for (String node : names.archiveNodes()) {
             target.copyArchive(node);
         }
-        // The export holds the job's own map.
-        target.copyEach(names.pages().stream()
-                .filter(name -> !name.equals(export.job().mapSha256()))
-                .toList());
         target.copyEach(custody.tallies().stream().map(Custody.Counted::tally).toList());
         copyLists(target);
         for (VanishedSourceRule.Watched source : custody.watched()) {
@@ -91,7 +87,7 @@ final class CustodyEvidence {
         }
         if (lacksLists(objects)) {
             warnings.accept(
-                    "The bundle lacks some lists of erased rows, which are lost or too large. Its audit fails while such an erasure is half done, and top-ups after its restore wait for those lists.");
+                    "The bundle lacks some lists of erased rows, which are lost. Its audit fails while such an erasure is half done, and top-ups after its restore wait for those lists.");
         }
         SortedSet<String> forgotten = new TreeSet<>();
         for (Obligation owed : export.forgotten().obligations()) {
@@ -109,18 +105,12 @@ final class CustodyEvidence {
         new BundledKeys(folder, export).warnOfLosses(warnings);
     }
 
-    /** The open erasures come first, since an audit needs their lists while they are half done. */
     private void copyLists(EvidenceExport target) throws IOException {
-        long roomBytes = MAX_LIST_BYTES;
         for (String name : listIndexes(custody)) {
-            List<ListIndex.Piece> pieces = target.copyIfKept(name).map(ListIndex::parse).stream()
+            target.copyEach(target.copyIfKept(name).map(ListIndex::parse).stream()
                     .flatMap(ListIndex::pieces)
-                    .toList();
-            long bytes = pieces.stream().mapToLong(ListIndex.Piece::entries).sum() * ListIndex.Piece.ENTRY_BYTES;
-            if (bytes <= roomBytes) {
-                roomBytes -= bytes;
-                target.copyEach(Lists.transform(pieces, ListIndex.Piece::name));
-            }
+                    .map(ListIndex.Piece::name)
+                    .toList());
         }
     }
 

@@ -38,6 +38,8 @@ import shardproof.rules.Release;
 
 /** Copies all that an auditor needs from the service to a folder. */
 public final class EvidenceExport {
+    private static final int BATCHES_AT_ONCE = 4;
+
     private final ServiceEvidence service;
     private final EvidenceFolder target;
     private final Set<String> signers = new LinkedHashSet<>();
@@ -174,19 +176,41 @@ public final class EvidenceExport {
                 .distinct()
                 .filter(name -> !Files.exists(target.nodes().resolve(name)))
                 .toList();
-        var _ = Parallel.map(
-                lacking, Manifest.READS_AT_ONCE, name -> copyIfKept(name).isPresent());
+        var _ = Parallel.map(Lists.partition(lacking, ServiceEvidence.BATCH), BATCHES_AT_ONCE, this::copyBatch);
     }
 
-    Optional<byte[]> copyIfKept(String sha256) throws IOException {
+    private boolean copyBatch(List<String> names) throws IOException {
+        for (int done = 0; done < names.size(); ) {
+            ServiceEvidence.Some some = service.readSome(names.subList(done, names.size()));
+            for (String name : names.subList(done, done + some.count())) {
+                byte[] content = some.found().get(name);
+                if (content != null) {
+                    EvidenceFolder.write(target.nodes().resolve(name), content);
+                } else {
+                    askLeader(name);
+                }
+            }
+            done += some.count();
+        }
+        return true;
+    }
+
+    /** The leader must learn of a loss, so that the next run rebuilds the object. */
+    private void askLeader(String sha256) throws IOException {
         try {
-            return Optional.of(copyNode(sha256));
+            copyNode(sha256);
         } catch (BadInputException e) {
             if (e.code() != Code.MANIFEST_LOST) {
                 throw e;
             }
-            return Optional.empty();
         }
+    }
+
+    Optional<byte[]> copyIfKept(String sha256) throws IOException {
+        if (!Files.exists(target.nodes().resolve(sha256))) {
+            copyBatch(List.of(sha256));
+        }
+        return target.find(sha256);
     }
 
     void saveDocuments(int shard, @Nullable Integer earlierRelease, Reply.Signed documents) throws IOException {

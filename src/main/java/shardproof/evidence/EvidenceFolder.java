@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
+import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
 import java.io.EOFException;
 import java.io.IOException;
@@ -17,7 +18,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.security.DigestInputStream;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -141,7 +144,7 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
         }
         for (Path file :
                 Iterables.concat(namedByContentIn(nodes()), namedByContentIn(keys()), namedByContentIn(sealed()))) {
-            if (findNamedByContent(file).isEmpty()) {
+            if (!hasNamedContent(file)) {
                 damaged.add(file);
             }
         }
@@ -184,6 +187,19 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
                     .filter(content -> file.toString().endsWith(Sha256.hex(content)));
         } catch (NoSuchFileException | ZipException | EOFException e) {
             return Optional.empty();
+        }
+    }
+
+    /** Whether {@link #findNamedByContent} would find it, for a file of any size. */
+    static boolean hasNamedContent(Path file) throws IOException {
+        try (InputStream in = Files.newInputStream(file)) {
+            var digesting = new DigestInputStream(in, Sha256.digest());
+            ByteStreams.exhaust(digesting);
+            return file.toString()
+                    .endsWith(HexFormat.of()
+                            .formatHex(digesting.getMessageDigest().digest()));
+        } catch (NoSuchFileException | ZipException | EOFException e) {
+            return false;
         }
     }
 

@@ -11,10 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.certificate.BadEvidenceException;
 import shardproof.certificate.Envelope;
+import shardproof.certificate.ManyDocuments;
 import shardproof.certificate.Sealed;
 import shardproof.common.Json;
 import shardproof.common.Sha256;
@@ -47,7 +50,13 @@ public record SealedExport(EvidenceFolder folder) {
         String ownKeys = EvidenceFolder.readText(folder.publicKey());
         String keys = Objects.requireNonNullElse(trustedKeys, ownKeys);
         JobExport export = JobExport.parse(Sealed.open(Files.readAllBytes(file()), passphrase));
-        if (!label(export).equals(labelOfReceipts(keys))) {
+        // The signatures of the export's own receipts are checked below.
+        Set<String> exported = export.releases().values().stream()
+                .flatMap(List::stream)
+                .flatMap(release -> Stream.ofNullable(release.origin()))
+                .flatMap(origin -> Stream.ofNullable(origin.receipt()))
+                .collect(Collectors.toSet());
+        if (!label(export).equals(labelOfReceipts(keys, exported))) {
             throw new BadEvidenceException(OTHER_RECEIPTS);
         }
         Map<Integer, Release.Origin> beside = new HashMap<>();
@@ -66,7 +75,7 @@ public record SealedExport(EvidenceFolder folder) {
 
     /** What can be tested without the passphrase: that the file does not say itself that it is another bundle's. */
     public void testLabel(String keys) throws IOException, BadEvidenceException {
-        String expected = labelOfReceipts(keys);
+        String expected = labelOfReceipts(keys, Set.of());
         if (!Sealed.label(Files.readAllBytes(file())).orElse(expected).equals(expected)) {
             throw new BadEvidenceException(OTHER_RECEIPTS);
         }
@@ -89,16 +98,21 @@ public record SealedExport(EvidenceFolder folder) {
         EvidenceFolder.write(file(), Sealed.seal(Json.bytes(export), label(export), passphrase));
     }
 
-    private String labelOfReceipts(String keys) throws IOException, BadEvidenceException {
-        List<String> receipts = new ArrayList<>();
+    private String labelOfReceipts(String keys, Set<String> checkedElsewhere) throws IOException, BadEvidenceException {
+        List<Map.Entry<Path, String>> receipts = new ArrayList<>();
         for (Path receipt : folder.receipts()) {
-            try {
-                receipts.add(Envelope.open(EvidenceFolder.readText(receipt), keys));
-            } catch (BadEvidenceException e) {
-                throw new BadEvidenceException(receipt.getFileName() + ": " + e.getMessage());
-            }
+            receipts.add(Map.entry(receipt.getFileName(), EvidenceFolder.readText(receipt)));
         }
-        return label(receipts.stream());
+        return label(ManyDocuments.check(receipts, receipt -> {
+                    try {
+                        return checkedElsewhere.contains(receipt.getValue())
+                                ? Envelope.claimed(receipt.getValue())
+                                : Envelope.open(receipt.getValue(), keys);
+                    } catch (BadEvidenceException e) {
+                        throw new BadEvidenceException(receipt.getKey() + ": " + e.getMessage());
+                    }
+                })
+                .stream());
     }
 
     private static String label(JobExport export) {

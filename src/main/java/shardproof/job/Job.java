@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.row.Column;
@@ -103,6 +104,12 @@ public record Job(
                 null,
                 SideSettings.NONE,
                 ShardScheme.PLAIN);
+    }
+
+    /** Leaves out the sources, of which there may be thousands: a job is part of keys that are looked up for each shard. */
+    @Override
+    public int hashCode() {
+        return Objects.hash(name, archivePath, range, columns.size(), sources.size());
     }
 
     public Job withName(String other) {

@@ -27,6 +27,9 @@ final class Verdicts {
     final History history;
     private final List<ShardState> shards;
 
+    /** The leader asks for all shards once for each, so the answer is kept until one changes. */
+    private @Nullable List<ShardState> copy;
+
     /** Formats 1 and 2 kept every event, only the last release, and no earlier VERIFIED. */
     private final boolean guarded;
 
@@ -37,7 +40,10 @@ final class Verdicts {
     }
 
     List<ShardState> all() {
-        return List.copyOf(shards);
+        if (copy == null) {
+            copy = List.copyOf(shards);
+        }
+        return copy;
     }
 
     /** It never shrinks, so it may exceed the job's count. */
@@ -51,17 +57,19 @@ final class Verdicts {
 
     void set(int shard, ShardState state) {
         shards.set(shard, state);
+        copy = null;
     }
 
     void replaceAll(BiFunction<Integer, ShardState, ShardState> change) {
         for (int shard = 0; shard < shards.size(); shard++) {
-            shards.set(shard, change.apply(shard, shards.get(shard)));
+            set(shard, change.apply(shard, shards.get(shard)));
         }
     }
 
     void growTo(int count) {
         while (shards.size() < count) {
             shards.add(ShardState.initial(guarded ? shards.getFirst().generation() : 0));
+            copy = null;
         }
     }
 
@@ -93,7 +101,7 @@ final class Verdicts {
         if (state.standing() != null) {
             log(shard, Verdict.VOID.name(), cause, stamp);
         }
-        shards.set(shard, state.raise(cause));
+        set(shard, state.raise(cause));
     }
 
     void raiseAll(String cause, Command.Stamp stamp) {
@@ -114,7 +122,7 @@ final class Verdicts {
 
     /** Adds advice, once, to each list that has keys of this kind. Its verdict stands, since its input is the same. */
     void advise(Offender.Kind kind, String why, String advice) {
-        shards.replaceAll(state -> {
+        replaceAll((_, state) -> {
             Decision decision = state.verdict() == Verdict.MISMATCH ? state.decision() : null;
             return decision != null
                             && decision.offences() != null
@@ -146,7 +154,7 @@ final class Verdicts {
                                                     && basis.source().rows().equals(owed.digest())))
                     : state;
         }
-        shards.set(shard, state);
+        set(shard, state);
         log(shard, decision.verdict().name(), decision.reason(), stamp);
     }
 
@@ -158,7 +166,7 @@ final class Verdicts {
             if (objection != null) {
                 state = state.withDecision(requireNonNull(state.decision()).withObjection(objection));
             }
-            shards.set(shard, placingReleasedRows(state.confirmedBy(reader), job));
+            set(shard, placingReleasedRows(state.confirmedBy(reader), job));
         }
         return stands;
     }
@@ -167,7 +175,7 @@ final class Verdicts {
         ShardState state = shards.get(shard);
         Release last = state.release();
         if (last != null && last.source().rows().equals(rows)) {
-            shards.set(shard, withLastRelease(state, last.withBorneOut(borneOut)));
+            set(shard, withLastRelease(state, last.withBorneOut(borneOut)));
         }
     }
 
@@ -175,7 +183,7 @@ final class Verdicts {
         ShardState state = shards.get(shard);
         Release last = state.release();
         if (last != null && state.generation() == generation) {
-            shards.set(shard, withLastRelease(state, last.withReading(reading)));
+            set(shard, withLastRelease(state, last.withReading(reading)));
         }
     }
 
@@ -186,13 +194,13 @@ final class Verdicts {
         var made =
                 new Release(requireNonNull(state.standing()), requireNonNull(state.statement()), receipt, terms, null);
         releases.add(version >= Entry.FENCED ? made.after(state.release()) : made);
-        shards.set(shard, state.withReleases(releases));
+        set(shard, state.withReleases(releases));
         log(shard, Ledger.RELEASED, null, stamp);
     }
 
     void replaceReceipt(int shard, String receipt, Command.Stamp stamp) {
         ShardState state = shards.get(shard);
-        shards.set(shard, withLastRelease(state, requireNonNull(state.release()).withReceipt(receipt)));
+        set(shard, withLastRelease(state, requireNonNull(state.release()).withReceipt(receipt)));
         log(shard, Ledger.RELEASED, "the same release, with a new receipt", stamp);
     }
 

@@ -60,6 +60,30 @@ public final class Comparer {
      * @param scratch takes the leads
      */
     public Comparison compare(long repeats, List<Long> repeated, Scratch scratch) throws IOException {
+        Comparison sums = sum(repeats);
+        if (offending.isEmpty() && repeats == 0) {
+            return sums;
+        }
+        List<Attempt> attempts = plan(
+                repeated.stream()
+                        .limit(Uniqueness.mostNamed(sums.source().count(), cap))
+                        .toList(),
+                sums.unequal() > 0 ? source.differenceFrom(archive, shard) : DifferenceTable.Difference.NONE,
+                sums.source(),
+                sums.archive(),
+                scratch);
+        return new Comparison(
+                sums.source(),
+                sums.archive(),
+                sums.misplacedRows(),
+                sums.unequal(),
+                repeats,
+                sums.archiveKeySum(),
+                attempts);
+    }
+
+    /** The same without a plan. */
+    public Comparison sum(long repeats) {
         DigestTable left = source.digests();
         DigestTable right = archive.digests();
         Digest sourceTotal = Digest.EMPTY;
@@ -80,18 +104,8 @@ public final class Comparer {
                 offending.add(bucket);
             }
         }
-        List<Attempt> attempts = offending.isEmpty() && repeats == 0
-                ? List.of()
-                : plan(
-                        repeated.stream()
-                                .limit(Uniqueness.mostNamed(sourceTotal.count(), cap))
-                                .toList(),
-                        unequal > 0 ? source.differenceFrom(archive, shard) : DifferenceTable.Difference.NONE,
-                        sourceTotal,
-                        archiveTotal,
-                        scratch);
         return new Comparison(
-                sourceTotal, archiveTotal, misplacedRows, unequal, repeats, archive.keySum(shard), attempts);
+                sourceTotal, archiveTotal, misplacedRows, unequal, repeats, archive.keySum(shard), List.of());
     }
 
     /**

@@ -1,7 +1,9 @@
 package shardproof.reconcile;
 
+import com.google.common.collect.ComparisonChain;
+
 /** A multiset's count, and the sum modulo 2^128 of its members' keyed pseudorandom values. Sums are secret. */
-public record Digest(long count, long high, long low) {
+public record Digest(long count, long high, long low) implements Comparable<Digest> {
     public static final Digest EMPTY = new Digest(0, 0, 0);
 
     public Digest plus(Digest other) {
@@ -26,6 +28,16 @@ public record Digest(long count, long high, long low) {
     @Override
     public int hashCode() {
         return Long.hashCode(count);
+    }
+
+    /** Keeps a hash table fast when thousands of shards have one count. */
+    @Override
+    public int compareTo(Digest other) {
+        return ComparisonChain.start()
+                .compare(count, other.count)
+                .compare(high, other.high)
+                .compare(low, other.low)
+                .result();
     }
 
     @Override

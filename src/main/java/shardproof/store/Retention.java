@@ -35,6 +35,11 @@ public interface Retention {
         return true;
     }
 
+    /** The same look for a caller that needs the files only until then, and so may go by the rules alone for later dates. */
+    default Retention neededUntil(Instant time) {
+        return this;
+    }
+
     /** Empty if no key can be taken from the store's files. */
     default Optional<Keyring> keyring() {
         return Optional.empty();

@@ -42,9 +42,14 @@ public sealed interface CompareTask<R extends Result> extends Task<R> {
         }
     }
 
-    /** Compares the summaries of a shard's sides. {@code repeats} and {@code repeated} come from its uniqueness checks. */
+    /**
+     * Compares the summaries of a shard's sides. {@code repeats} and {@code repeated} come from its uniqueness checks.
+     *
+     * @param sumsOnly whether no drill-down can follow, so that none is planned
+     */
     @JsonTypeName("compare")
-    record Compare(int shard, List<Ref> source, List<Ref> archive, long repeats, List<Ref> repeated, int cap)
+    record Compare(
+            int shard, List<Ref> source, List<Ref> archive, long repeats, List<Ref> repeated, int cap, boolean sumsOnly)
             implements CompareTask<CompareResult.Compared>, Kept<CompareResult.Compared> {}
 
     /**

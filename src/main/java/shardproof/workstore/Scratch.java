@@ -4,7 +4,6 @@ import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
 import java.io.EOFException;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -22,7 +21,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
-import org.slf4j.LoggerFactory;
 import shardproof.common.Json;
 import shardproof.common.Sha256;
 import shardproof.store.PathRange;
@@ -40,7 +38,8 @@ public final class Scratch {
     private static final int MAX_DEAD = 100_000;
     private static final int ENTRY_BYTES = 2 * Integer.BYTES + Sha256.BYTES;
 
-    private static final int COPY_BYTES = 8 << 20;
+    /** Objects that have no more bytes than this together take less time to fetch than a second request does. */
+    private static final int SMALL_BYTES = 256 << 10;
 
     private final Store store;
     private final ObjectWriter writer;
@@ -54,6 +53,9 @@ public final class Scratch {
 
     /** The first bytes, or all, of the objects that have been unpacked. */
     private final Map<Ref, byte[]> unpacked = new ConcurrentHashMap<>();
+
+    /** See {@link #openShared}. */
+    private volatile Map.Entry<List<Ref>, List<Index>> shared = Map.entry(List.of(), List.of());
 
     public Scratch(Store store, String workFolder, String jobId) {
         this(store, store::write, workFolder, jobId, _ -> {});
@@ -114,32 +116,19 @@ public final class Scratch {
         return ref;
     }
 
-    /** Stores what {@link #findObject} gave. Nothing may be left to make it from, so it is synced. */
-    void putObject(Ref ref, byte[] object) throws IOException {
-        writer.write(folderOf(ref) + ref.sha256(), MemorySegment.ofArray(object), Store.Durability.SYNCED);
+    /** Stores the pieces that {@link #findPiece} gave. Nothing may be left to make them from, so it is synced. */
+    void putObject(Ref ref, MemorySegment object) throws IOException {
+        writer.write(folderOf(ref) + ref.sha256(), object, Store.Durability.SYNCED);
     }
 
-    /** Copies an object of a known size past the heap, unless it is absent. Its readers test the blocks. */
-    void copyObject(Ref ref, Scratch target) throws IOException {
-        try (Arena arena = Arena.ofShared()) {
-            MemorySegment object = arena.allocate(ref.bytes());
-            for (long at = 0; at < ref.bytes(); at += COPY_BYTES) {
-                int length = (int) Math.min(COPY_BYTES, ref.bytes() - at);
-                object.asSlice(at)
-                        .copyFrom(MemorySegment.ofArray(store.read(folderOf(ref) + ref.sha256(), at, length)));
-            }
-            target.writer.write(target.folderOf(ref) + ref.sha256(), object, Store.Durability.SYNCED);
-        } catch (NoSuchFileException | EOFException lost) {
-            LoggerFactory.getLogger(Scratch.class).debug("The object {} is lost already", ref.sha256(), lost);
-        }
-    }
-
-    /** An object as it is stored. Empty if it is absent, or any block is damaged. */
-    Optional<byte[]> findObject(Ref ref) throws IOException {
+    /**
+     * About {@code pieceBytes} of an object as it is stored. Empty if it is absent, or a block of the piece is damaged.
+     *
+     * @param offset 0, or where an earlier piece has ended
+     */
+    Optional<byte[]> findPiece(Ref ref, long offset, int pieceBytes) throws IOException {
         try {
-            Index object = load(ref);
-            var _ = object.blocks(0, object.ids.length);
-            return Optional.of(object.start);
+            return Optional.of(open(ref, offset == 0 ? pieceBytes : 0).piece(offset, pieceBytes));
         } catch (LostObjectException e) {
             return Optional.empty();
         }
@@ -228,11 +217,27 @@ public final class Scratch {
         }
     }
 
-    /** Reads the indexes of many objects. */
+    /** Reads the indexes of many objects. A small one comes whole with the same request. */
     public List<Index> open(List<Ref> refs) throws IOException {
         List<Index> indexes = new ArrayList<>();
-        readAhead().forEach(refs, Ref::indexBytes, this::open, (ref, index) -> indexes.add(index));
+        long smallBytes = SMALL_BYTES / Math.max(1, refs.size());
+        readAhead()
+                .forEach(
+                        refs,
+                        Ref::indexBytes,
+                        ref -> open(ref, ref.bytes() <= smallBytes ? smallBytes : 0),
+                        (ref, index) -> indexes.add(index));
         return indexes;
+    }
+
+    /** The same, but the indexes serve the next call too, if that is for the same objects. */
+    public List<Index> openShared(List<Ref> refs) throws IOException {
+        Map.Entry<List<Ref>, List<Index>> last = shared;
+        if (!last.getKey().equals(refs)) {
+            last = Map.entry(refs, open(refs));
+            shared = last;
+        }
+        return last.getValue();
     }
 
     /** Hands over each object's blocks with ids from {@code first} to {@code last}, in order. */
@@ -394,6 +399,21 @@ public final class Scratch {
                 start = entries;
                 from = to;
             }
+        }
+
+        private byte[] piece(long offset, int pieceBytes) throws IOException {
+            int from = offset == 0 ? 0 : Arrays.binarySearch(offsets, offset);
+            if (from < 0 || offset == offsets[ids.length]) {
+                throw lost(ref);
+            }
+            int to = from;
+            while (to < ids.length && (offsets[to] == offset || offsets[to + 1] - offset <= pieceBytes)) {
+                to++;
+            }
+            ByteBuffer piece = ByteBuffer.allocate(Math.toIntExact(offsets[to] - offset));
+            piece.put(entries, 0, offset == 0 ? entries.length : 0);
+            blocks(from, to).forEach(block -> piece.put(block.content()));
+            return piece.array();
         }
 
         private List<Block> blocks(int from, int to) throws IOException {

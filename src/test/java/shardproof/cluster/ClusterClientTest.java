@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -55,6 +56,30 @@ class ClusterClientTest {
             ClusterClient.connect(url + "/", controls.credential(Role.READER)).call(OVERVIEW);
         }
         assertThat(nodesAsked()).containsExactly(2, 2, 2);
+    }
+
+    @Test
+    void aTransferGoesToAFollowerAndToTheLeaderOnlyIfThatFails() {
+        var transfer = new Request.ImportNodes(List.of(new byte[] {1}));
+        controls.followersTransfer = true;
+        controls.answer = _ -> new Reply.Done();
+        do {
+            client.call(transfer);
+        } while (controls.calls.getLast().node() == controls.leader);
+        controls.calls.clear();
+
+        IntStream.range(0, 10).forEach(_ -> client.call(transfer));
+        assertThat(nodesAsked()).hasSize(10).doesNotContain(controls.leader);
+        assertThatThrownBy(() -> controls.client(Role.READER).call(transfer)).isInstanceOf(BadInputException.class);
+
+        controls.answer = _ -> {
+            if (controls.calls.getLast().node() != controls.leader) {
+                throw new UnavailableException("the work store does not answer this node");
+            }
+            return new Reply.Done();
+        };
+        client.call(transfer);
+        assertThat(nodesAsked()).endsWith(controls.leader);
     }
 
     @Test

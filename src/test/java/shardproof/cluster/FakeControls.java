@@ -12,6 +12,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -50,6 +51,8 @@ final class FakeControls implements Closeable {
 
     /** Returns a reply or a future of one, or throws. */
     volatile Function<Request<?>, Object> answer = _ -> DEPLOYMENT;
+
+    volatile boolean followersTransfer;
 
     /** What each node says of where the others are; null for the truth. */
     volatile List<String> advertised;
@@ -175,6 +178,13 @@ final class FakeControls implements Closeable {
         @Override
         public Service service() {
             return leader == index ? this : null;
+        }
+
+        @Override
+        public <R> Optional<R> transfer(Request.Transfer<R> request) {
+            return followersTransfer
+                    ? Optional.of(handle(Caller.staying("follower"), request).join())
+                    : Optional.empty();
         }
 
         @Override

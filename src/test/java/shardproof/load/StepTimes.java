@@ -114,7 +114,8 @@ final class StepTimes {
                         Collections.nCopies(GROUPS, merged.summary()),
                         0,
                         List.of(),
-                        1000));
+                        1000,
+                        false));
 
         var archive = new Node(
                 Map.of(), pages(evidence, ESTATE.side(Estate.ARCHIVE_ROOT), ARCHIVE_SCANS, ESTATE.archiveFiles()));

@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +64,9 @@ final class ApiHandler {
     private static final Set<Class<?>> STORE_REQUESTS = Set.of(
             Request.ManifestNode.class,
             Request.Export.class,
+            Request.ExportNodes.class,
             Request.ImportNode.class,
+            Request.ImportNodes.class,
             Request.ExportKeys.class,
             Request.ImportKeys.class,
             Request.History.class,
@@ -229,7 +232,11 @@ final class ApiHandler {
         exchange.replyHeaders().remove("Connection");
         require(caller, request.role());
         boolean here = exchange.header(Routes.LEADER_ONLY_HEADER) != null || backend.service() != null;
-        if (here && body instanceof Request.Export) {
+        Optional<?> transferred =
+                !here && body instanceof Request.Transfer<?> transfer ? backend.transfer(transfer) : Optional.empty();
+        if (transferred.isPresent()) {
+            send(exchange, HTTP_OK, Content.json(transferred.get()));
+        } else if (here && body instanceof Request.Export) {
             exports.answer(() -> reply(exchange, request, caller, true), reply -> send(exchange, HTTP_OK, reply));
         } else {
             send(exchange, HTTP_OK, reply(exchange, request, caller, here));

@@ -1,16 +1,18 @@
 package shardproof.cluster.http;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Api;
+import shardproof.api.Request;
 import shardproof.api.Service;
 import shardproof.cluster.access.Token;
 import shardproof.job.TopFolders;
 import shardproof.store.Place;
 
-/** The control node behind an {@link ApiServer}. No call blocks. */
+/** The control node behind an {@link ApiServer}. No call blocks, unless it says so. */
 public interface Backend {
     NodeHealth health();
 
@@ -34,6 +36,11 @@ public interface Backend {
      * @param answeredIn is told the epoch of each answer
      */
     Api leader(Token caller, LongConsumer answeredIn);
+
+    /** Answers from the work store itself, for which it waits. Empty unless this node follows a leader and has an answer. */
+    default <R> Optional<R> transfer(Request.Transfer<R> request) {
+        return Optional.empty();
+    }
 
     /** Answers {@link Routes#VOTE}. Unlike the other calls, it may wait for a mount or for keys. */
     default Vote vote(TopFolders folders) {

@@ -225,6 +225,9 @@ public record ScanStage(
                         node));
     }
 
+    /** Under {@link Source#NONE} it only adds up the archive's rows. */
+    @SuppressWarnings(
+            "ReferenceEquality") // A source that was read and is empty has the same parts, and needs its drill-down.
     public CompletableFuture<Comparison> compare(int shard, Source source, Archive archive) {
         CompareTask.Compare task = new CompareTask.Compare(
                 shard,
@@ -232,7 +235,8 @@ public record ScanStage(
                 archive.summariesOf(shard),
                 source.keys().repeats(),
                 source.repeated(),
-                session.job.offenderCap());
+                session.job.offenderCap(),
+                source == Source.NONE);
         return failures.watch(session.run(shard, task, task)).thenApply(CompareResult.Compared::comparison);
     }
 
@@ -289,15 +293,17 @@ public record ScanStage(
         ManifestTask.Seal task = new ManifestTask.Seal(node);
         // Only a node that is inspected may be taken from the ledger's word, since nothing else would notice its loss.
         List<?> identity = List.of(node.facts(), Lists.transform(node.pages(), Page::sha256));
-        CompletableFuture<String> sealed = failures.watch(
-                        whole ? session.run(FileRole.ARCHIVE, task, identity) : session.run(task))
-                .thenApply(ManifestResult.Sealed::sha256);
+        CompletableFuture<ManifestResult.Sealed> run =
+                whole ? session.run(FileRole.ARCHIVE, task, identity) : session.run(task);
+        boolean storedEarlier = run.isDone();
+        CompletableFuture<String> sealed = failures.watch(run).thenApply(ManifestResult.Sealed::sha256);
         return !whole
                 ? sealed
-                : sealed.thenCompose(name -> evidence.lost(name, node.pages()).thenApply(lost -> {
-                    failures.requireNoneLost(lost);
-                    return name;
-                }));
+                : sealed.thenCompose(
+                        name -> evidence.lost(name, storedEarlier, node.pages()).thenApply(lost -> {
+                            failures.requireNoneLost(lost);
+                            return name;
+                        }));
     }
 
     private CompletableFuture<ScanResult.ScanOutcome> scan(Task.Files files) {

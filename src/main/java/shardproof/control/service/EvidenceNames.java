@@ -76,7 +76,9 @@ public record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<Str
     EvidenceNames without(EvidenceNames other) {
         return new EvidenceNames(
                 Sets.difference(roots, other.roots).immutableCopy(),
-                Sets.difference(archiveNodes, other.archiveNodes).immutableCopy(),
+                // A sealed node that is still a root needs no search.
+                Sets.difference(archiveNodes, Sets.union(other.archiveNodes, other.roots))
+                        .immutableCopy(),
                 Sets.difference(pages, other.pages).immutableCopy());
     }
 

@@ -5,11 +5,11 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Ordering;
-import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -246,10 +246,25 @@ public final class EvidenceRemoval {
                     .filter(archiveNodes::add)
                     .ifPresent(visitor);
         };
-        readEach(names.roots(), AT_ONCE, reader, visitNode, done);
-        // A sealed root counts as both. An archive's nodes are large unless it is live, and only then are they many.
-        List<String> nodes = List.copyOf(Sets.difference(archiveNodes, names.roots()));
-        readEach(nodes, Math.clamp(nodes.size() / NODES_PER_THREAD, 1, AT_ONCE / 4), reader, visitNode, done);
+        // A sealed root counts as both.
+        Set<String> read = new HashSet<>(names.roots());
+        for (List<String> roots : sampleAndRest(List.copyOf(names.roots()))) {
+            readEach(roots, AT_ONCE, reader, visitNode, done);
+            // An archive's nodes are large unless it is live, and only then are they many.
+            List<String> nodes = archiveNodes.stream().filter(read::add).toList();
+            readEach(nodes, Math.clamp(nodes.size() / NODES_PER_THREAD, 1, AT_ONCE / 4), reader, visitNode, done);
+        }
+    }
+
+    /** All roots of one run lead to one node of a frozen archive, so a few that are evenly spread often end a search. */
+    private static List<List<String>> sampleAndRest(List<String> roots) {
+        int stride = Math.max(1, roots.size() / AT_ONCE);
+        List<String> sample = new ArrayList<>();
+        List<String> rest = new ArrayList<>();
+        for (int number = 0; number < roots.size(); number++) {
+            (number % stride == 0 ? sample : rest).add(roots.get(number));
+        }
+        return List.of(sample, rest);
     }
 
     private void readEach(

@@ -59,10 +59,10 @@ public final class ManifestInspector {
                 _ -> session.inspections.ofArchive(basis).thenApply(NodeInspections.NodeState::lost));
     }
 
-    /** The same for a node whose pages the caller knows. Those that were read ahead are not read again. */
-    public CompletableFuture<List<String>> lost(String node, List<Page> pages) {
+    /** The same for a node whose pages the caller knows. It reads neither those that were read ahead, nor a node that has just been stored. */
+    public CompletableFuture<List<String>> lost(String node, boolean storedEarlier, List<Page> pages) {
         return lostByNode.computeIfAbsent(node, _ -> {
-            Set<String> names = new LinkedHashSet<>(List.of(node));
+            Set<String> names = new LinkedHashSet<>(storedEarlier ? List.of(node) : List.of());
             pages.stream()
                     .map(Page::sha256)
                     .filter(page -> !session.manifests.spares(page))

@@ -137,10 +137,16 @@ record AmazonRule(
     /** Amazon waits for the next midnight, but not every store does. */
     @Override
     public Optional<Instant> expiry(Subject object) throws IOException {
-        if (!object.hasTags(tags)) {
-            return Optional.empty();
-        }
-        Instant byAge = age == null ? Instant.MAX : object.written().plus(age);
-        return Optional.of(date == null ? byAge : Comparators.min(date, byAge));
+        return object.hasTags(tags) ? Optional.of(expiry(object.written())) : Optional.empty();
+    }
+
+    @Override
+    public Optional<Instant> listedExpiry(Instant written) {
+        return tags.isEmpty() ? Optional.of(expiry(written)) : Optional.empty();
+    }
+
+    private Instant expiry(Instant written) {
+        Instant byAge = age == null ? Instant.MAX : written.plus(age);
+        return date == null ? byAge : Comparators.min(date, byAge);
     }
 }

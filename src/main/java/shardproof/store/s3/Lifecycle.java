@@ -72,6 +72,19 @@ record Lifecycle(
         return rules.stream().anyMatch(rule -> rule.mayCover(key, size));
     }
 
+    /** The midnight at which Amazon deletes an object. Empty if no rule covers it, or the listing does not show whether one does. */
+    Optional<Instant> listedExpiry(String key, long size, Instant written) {
+        List<Optional<Instant>> dates = rules.stream()
+                .filter(rule -> rule.mayCover(key, size))
+                .map(rule -> rule.listedExpiry(written))
+                .toList();
+        return dates.stream()
+                .flatMap(Optional::stream)
+                .min(Comparator.naturalOrder())
+                .filter(_ -> dates.stream().allMatch(Optional::isPresent))
+                .map(date -> isMidnight(date) ? date : nextMidnight(date));
+    }
+
     /**
      * The earliest date that a rule or the object itself gives. Neither overrules the other, since a changed rule takes
      * minutes to reach every answer, and to stop acting.

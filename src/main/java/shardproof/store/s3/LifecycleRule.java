@@ -24,6 +24,11 @@ interface LifecycleRule {
     /** False if the listing alone shows that the rule spares such an object. */
     boolean mayCover(String key, long size);
 
+    /** When it deletes an object that it {@link #mayCover}, if the listing alone shows that. */
+    default Optional<Instant> listedExpiry(Instant written) {
+        return Optional.empty();
+    }
+
     /** The earliest time at which the rule deletes an object that it {@link #mayCover}; empty if it never does. */
     Optional<Instant> expiry(Subject object) throws IOException;
 }

@@ -24,9 +24,20 @@ final class S3Retention implements Retention {
     /** Null if Amazon has not shown it. */
     private final @Nullable Lifecycle lifecycle;
 
+    private final Instant neededUntil;
+
+    private S3Retention(S3Retention look, Instant neededUntil) {
+        client = look.client;
+        amazon = look.amazon;
+        lifecycle = look.lifecycle;
+        this.neededUntil = neededUntil;
+        keyring = new S3Keyring(client, amazon, this::needsHead);
+    }
+
     S3Retention(S3Client client, S3Path folder, boolean amazon) throws IOException {
         this.client = client;
         this.amazon = amazon;
+        neededUntil = Instant.MAX;
         client.trustEndpoint();
         lifecycle = readLifecycle(new S3Path(folder.bucket(), ""));
         keyring = new S3Keyring(client, amazon, this::needsHead);
@@ -74,7 +85,7 @@ final class S3Retention implements Retention {
     private @Nullable Instant shownExpiry(StoredFile file) throws IOException {
         S3Path path = S3Path.parse(file.path());
         if (!needsHead(file)) {
-            return null;
+            return harmlessExpiry(file).orElse(null);
         }
         // This also finds a file that the store lists but no longer has.
         Response head = new ListedObject(client, file).head(Map.of(), Map.of());
@@ -87,7 +98,23 @@ final class S3Retention implements Retention {
     private boolean needsHead(StoredFile file) throws IOException {
         return !amazon
                 || lifecycle == null
-                || lifecycle.mayCover(S3Path.parse(file.path()).key(), file.size());
+                || (lifecycle.mayCover(S3Path.parse(file.path()).key(), file.size())
+                        && harmlessExpiry(file).isEmpty());
+    }
+
+    /** The date that Amazon's rules give a file, if the listing shows it, and the file is not needed that long. */
+    private Optional<Instant> harmlessExpiry(StoredFile file) throws IOException {
+        String key = S3Path.parse(file.path()).key();
+        return lifecycle == null || !lifecycle.mayCover(key, file.size())
+                ? Optional.empty()
+                : lifecycle
+                        .listedExpiry(key, file.size(), S3Version.timeOf(file))
+                        .filter(date -> !date.isBefore(neededUntil));
+    }
+
+    @Override
+    public Retention neededUntil(Instant time) {
+        return new S3Retention(this, time);
     }
 
     @Override

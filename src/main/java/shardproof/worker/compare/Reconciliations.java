@@ -127,12 +127,13 @@ public record Reconciliations(TaskContext context, Scratch scratch, EvidenceStor
     CompareResult.Compared compare(CompareTask.Compare task) throws IOException {
         List<Long> repeated = Uniqueness.readRepeated(scratch, task.repeated());
         Comparer comparer = comparer(task.shard(), task.source(), task.archive(), task.cap());
-        return new CompareResult.Compared(comparer.compare(task.repeats(), repeated, scratch));
+        return new CompareResult.Compared(
+                task.sumsOnly() ? comparer.sum(task.repeats()) : comparer.compare(task.repeats(), repeated, scratch));
     }
 
     Comparer comparer(int shard, List<Ref> source, List<Ref> archive, int cap) throws IOException {
         return new Comparer(
-                shard, cap, sum(scratch.open(source), shard, shard), sum(scratch.open(archive), shard, shard));
+                shard, cap, sum(scratch.open(source), shard, shard), sum(scratch.openShared(archive), shard, shard));
     }
 
     CompareResult.Collected collect(CompareTask.Collect task) throws IOException {

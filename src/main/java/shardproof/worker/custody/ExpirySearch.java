@@ -5,6 +5,8 @@ import static shardproof.worker.custody.ArchiveProbes.refuse;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -105,7 +107,12 @@ final class ExpirySearch {
             throw refuse(
                     Code.ARCHIVE_NOT_DURABLE, archive + " lies on " + memory.get() + ", which is lost at a restart");
         }
-        Retention retention = ask(() -> store.retention(archive));
+        LocalDate keptUntil = asked.layout().keptUntil();
+        Retention retention = ask(() -> store.retention(archive))
+                .neededUntil(
+                        keptUntil == null
+                                ? Instant.MAX
+                                : keptUntil.atStartOfDay(ZoneOffset.UTC).toInstant());
         if (ask(() -> retention.mayDeleteIn(archive))) {
             askOfFiles(task, asked, retention);
         }

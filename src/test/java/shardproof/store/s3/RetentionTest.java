@@ -42,6 +42,7 @@ class RetentionTest {
     private LoopbackS3 server;
     private Store store;
     private boolean amazon;
+    private Instant neededUntil = Instant.MAX;
     private volatile String vendor = "Other";
     private volatile Answer lifecycle = Answer.error(404, "NoSuchLifecycleConfiguration");
     private volatile Answer tagging = DENIED;
@@ -193,6 +194,19 @@ class RetentionTest {
                         UnknownExpiryException.class,
                         unknown ->
                                 assertThat(unknown.atLatest()).isEqualTo(TENTH_DAY.plus(Duration.ofDays(kept - 10L))));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 11, false, 0", "true, 12, false, 1", "true, 11, true, 1", "false, 11, false, 1"})
+    void onlyAmazonsRuleThatActsLateEnoughCostsNoRequest(
+            boolean onAmazon, int keptUntilDay, boolean tagged, int requests) throws IOException {
+        amazon = onAmazon;
+        neededUntil = Instant.parse("2027-01-" + keptUntilDay + "T00:00:00Z");
+        tagging = Answer.text(200, "<Tagging><TagSet><Tag><Key>tidy</Key><Value>yes</Value></Tag></TagSet></Tagging>");
+        enable(tagged ? TAGGED : TEN_DAYS);
+
+        assertThat(expiry()).isEqualTo(TENTH_DAY);
+        assertThat(heads).hasValue(requests);
     }
 
     @Test
@@ -374,11 +388,13 @@ class RetentionTest {
         List<StoredFile> files = new ArrayList<>();
         store.listing().visit("s3://data/arc/", PathRange.ALL, files::add);
         if (!amazon) {
-            return store.retention("s3://data/arc/").expires(files.getFirst());
+            return store.retention("s3://data/arc/").neededUntil(neededUntil).expires(files.getFirst());
         }
         var settings = S3Settings.fromVariables(server.environment("http://127.0.0.1"));
         try (var client = new S3Client(settings.resolve(), RetryPolicy.STANDARD, Addresses.Resolver.system())) {
-            return new S3Retention(client, S3Path.parse("s3://data/arc/"), true).expires(files.getFirst());
+            return new S3Retention(client, S3Path.parse("s3://data/arc/"), true)
+                    .neededUntil(neededUntil)
+                    .expires(files.getFirst());
         }
     }
 }

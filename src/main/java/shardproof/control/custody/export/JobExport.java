@@ -11,11 +11,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.certificate.BadEvidenceException;
 import shardproof.certificate.Certificate;
 import shardproof.certificate.Envelope;
+import shardproof.certificate.ManyDocuments;
 import shardproof.certificate.Receipt;
 import shardproof.certificate.SigningKey;
 import shardproof.common.Json;
@@ -87,10 +89,9 @@ public record JobExport(
             Deployment deployment,
             String at) {
         SigningKey key = SigningKey.decode(deployment.signingKey());
-        Map<Integer, List<Release>> releases = new TreeMap<>();
-        for (int shard : state.lastReleases().keySet()) {
-            releases.put(shard, signed(state.shard(shard).releases().stream(), key));
-        }
+        Map<Integer, List<Release>> releases = List.copyOf(state.lastReleases().keySet()).parallelStream()
+                .collect(
+                        Collectors.toMap(shard -> shard, shard -> signed(state.shard(shard).releases().stream(), key)));
         // A shelved release that 0.7.0 has restored does not say that it came from elsewhere.
         List<Release> shelved =
                 signed(state.custody().shelvedReleases().stream().filter(release -> isOf(deployment, release)), key);
@@ -225,15 +226,18 @@ public record JobExport(
             if (shard < 0 || shard >= job().shardCount() || entry.getValue().isEmpty()) {
                 throw new BadEvidenceException("its job has no released shard " + shard);
             }
+        }
+        var _ = ManyDocuments.check(List.copyOf(releases.entrySet()), entry -> {
             for (Release release : entry.getValue()) {
                 try {
-                    verify(shard, release, trustedKeys);
+                    verify(entry.getKey(), release, trustedKeys);
                 } catch (BadEvidenceException e) {
                     throw new BadEvidenceException(
-                            "a release of shard " + shard + " is not genuine: " + e.getMessage());
+                            "a release of shard " + entry.getKey() + " is not genuine: " + e.getMessage());
                 }
             }
-        }
+            return entry.getKey();
+        });
         require(
                 (custody != null) == (version >= FIRST_WITH_CUSTODY),
                 "its format and its obligations do not go together");

@@ -1,5 +1,7 @@
 package shardproof.control.custody.export;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.time.Instant;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,10 @@ public record SignedCustody(
         @Nullable String chain,
         String envelope,
         String publicKey) {
+    /** A bundle's steps each ask for the obligations, and those of 10,000 shards take a second to parse. */
+    private static final Cache<SignedCustody, Custody> PARSED =
+            CacheBuilder.newBuilder().weakKeys().softValues().build();
+
     static SignedCustody of(
             Custody custody,
             Custody left,
@@ -73,7 +79,7 @@ public record SignedCustody(
     }
 
     Custody content() {
-        return Json.MAPPER.readValue(json, Custody.class);
+        return PARSED.asMap().computeIfAbsent(this, _ -> Json.MAPPER.readValue(json, Custody.class));
     }
 
     Custody left() {

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Caller;
@@ -149,7 +150,7 @@ public final class ReleaseCheck {
         }
         return detector.admitWorkers()
                 .thenCompose(admitted -> session.offLoop(() -> claims.stream()
-                        .filter(claim -> presented(claim, state.shard(claim.shard())) == null)
+                        .filter(claim -> presented(claim, state) == null)
                         .map(Request.Claim::shard)
                         .distinct()
                         .toList()))
@@ -158,7 +159,22 @@ public final class ReleaseCheck {
 
     private CompletableFuture<?> beforeListing() {
         return CompletableFuture.allOf(
-                manifests.inspect(), custody.inspect().thenCompose(tested -> custody.prepareMoves()), confirmSources());
+                manifests.inspect(),
+                custody.inspect().thenCompose(tested -> custody.prepareMoves()),
+                confirmSources(),
+                checkSignatures());
+    }
+
+    /** A signature takes a millisecond, so the loop is left to find the answers in {@link #presented}. */
+    private CompletableFuture<?> checkSignatures() {
+        List<Request.Claim> signed = request.claims().stream()
+                .filter(claim -> claim.certificate() != null && candidates.isShard(claim.shard()))
+                .toList();
+        return signed.isEmpty()
+                ? Futures.done()
+                : session.offLoop(() -> signed.parallelStream()
+                        .map(claim -> presented(claim, candidates.before))
+                        .toList());
     }
 
     private CompletableFuture<?> confirmSources() {
@@ -228,7 +244,9 @@ public final class ReleaseCheck {
         return session.offLoop(() -> {
             JobState now = session.state();
             List<Reply.Outcome> outcomes =
-                    request.claims().stream().map(claim -> outcome(claim, now)).toList();
+                    request.claims().stream().map(claim -> outcome(claim, now)).toList().parallelStream()
+                            .map(Supplier::get)
+                            .toList();
             return new Reply.Checked(outcomes, request.waive() == null ? List.of() : waivers(outcomes, now));
         });
     }
@@ -244,21 +262,23 @@ public final class ReleaseCheck {
                 .toList();
     }
 
-    private Reply.Outcome outcome(Request.Claim claim, JobState now) {
+    /** Decides at once, and leaves only the signatures to the supplier, which may run on any thread. */
+    private Supplier<Reply.Outcome> outcome(Request.Claim claim, JobState now) {
         int shard = claim.shard();
         Refusal refusal = refusal(claim, now);
         if (refusal != null) {
-            return Reply.Outcome.refused(shard, refusal, Locations.sideOf(refusal.path(), session.job, shard));
+            return () -> Reply.Outcome.refused(shard, refusal, Locations.sideOf(refusal.path(), session.job, shard));
+        }
+        if (!isPrepared(claim) || !custody.isRecorded(claim, now)) {
+            return () ->
+                    Reply.Outcome.refused(shard, new Refusal(Code.TRY_AGAIN, "the answer was not recorded; try again"));
         }
         ShardState state = now.shard(shard);
-        return isPrepared(claim) && custody.isRecorded(claim, now)
-                ? Reply.Outcome.passed(
-                        shard,
-                        Manifest.PREFIX + candidates.basis(shard).manifest(),
-                        Statements.sign(key, state.statement(), state.receipt()),
-                        deletable.pages(shard),
-                        session.places.of(shard).stream().map(Place::name).toList())
-                : Reply.Outcome.refused(shard, new Refusal(Code.TRY_AGAIN, "the answer was not recorded; try again"));
+        String manifest = Manifest.PREFIX + candidates.basis(shard).manifest();
+        List<String> pages = deletable.pages(shard);
+        List<String> places = session.places.of(shard).stream().map(Place::name).toList();
+        return () -> Reply.Outcome.passed(
+                shard, manifest, Statements.sign(key, state.statement(), state.receipt()), pages, places);
     }
 
     private @Nullable Refusal refusal(Request.Claim claim, JobState now) {
@@ -269,14 +289,7 @@ public final class ReleaseCheck {
         return ReleaseRule.refusal(new ReleaseRule.Facts(
                 shard,
                 now.shard(shard),
-                presented
-                        .computeIfAbsent(
-                                List.of(
-                                        claim,
-                                        now.shard(shard).generation(),
-                                        now.shard(shard).verdict()),
-                                _ -> Optional.ofNullable(presented(claim, now.shard(shard))))
-                        .orElse(null),
+                presented(claim, now),
                 candidates.before.shard(shard).statement(),
                 manifests.isIntact(shard),
                 now.doubt(),
@@ -286,7 +299,16 @@ public final class ReleaseCheck {
                 storage.facts(shard)));
     }
 
-    private @Nullable Refusal presented(Request.Claim claim, ShardState state) {
+    private @Nullable Refusal presented(Request.Claim claim, JobState job) {
+        ShardState state = job.shard(claim.shard());
+        return presented
+                .computeIfAbsent(
+                        List.of(claim, state.generation(), state.verdict()),
+                        _ -> Optional.ofNullable(judgePresented(claim, state)))
+                .orElse(null);
+    }
+
+    private @Nullable Refusal judgePresented(Request.Claim claim, ShardState state) {
         Refusal certificate = claim.certificate() == null
                 ? null
                 : ReleaseRule.certificateRefusal(

@@ -1,0 +1,86 @@
+package shardproof.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import shardproof.api.JobStatus;
+import shardproof.format.TestColumn;
+import shardproof.format.TestFile;
+import shardproof.reconcile.Verdict;
+import shardproof.workstore.RestoredKeys;
+
+/** Jobs whose tasks and evidence travel in batches and in pieces. */
+@Tag("slow")
+class LargeBundleTest extends OnRestores {
+    private static final String JOB = """
+            name: notes
+            columns: {id: int}
+            key: [id]
+            shards: {count: %d, column: id, rule: modulo}
+            archive: {path: all/}
+            source: {path: 'shards/{shard}/'}
+            """;
+
+    @Test
+    void aKeyIndexOfSeveralPiecesIsRestoredWhole() throws IOException {
+        write("shards/0/part.parquet", LongStream.range(0, 1_500_000));
+        write("all/part.parquet", LongStream.range(0, 1_500_000).map(id -> 1_499_999 - id));
+        site.verifyAs(JOB.formatted(1));
+        site.certificate(0);
+        Path bundle = bundle();
+        Path run = site.filesBelow("state").stream()
+                .filter(file -> file.toString().contains("/scratch/"))
+                .max(Comparator.comparingLong(file -> file.toFile().length()))
+                .orElseThrow();
+        byte[] index = Files.readAllBytes(run);
+        assertThat(index.length).isGreaterThan(2 * RestoredKeys.PIECE_BYTES);
+
+        loseTheState();
+        restore(bundle);
+
+        assertThat(site.filesBelow("state"))
+                .filteredOn(file -> file.toString().contains(RestoredKeys.FOLDER))
+                .singleElement()
+                .satisfies(restored -> assertThat(restored).hasBinaryContent(index));
+    }
+
+    @Test
+    void eachOfAThousandShardsGetsItsOwnVerdictAndKeepsItsManifest() throws IOException {
+        int shards = 1024;
+        for (int shard = 0; shard < shards; shard++) {
+            write("shards/" + shard + "/part.parquet", LongStream.of(shard, shard + shards));
+        }
+        write("all/part.parquet", LongStream.range(0, 2L * shards).filter(id -> id != 700));
+
+        JobStatus status = site.verifyAs(JOB.formatted(shards));
+
+        List<Verdict> verdicts = Site.verdicts(status);
+        assertThat(IntStream.range(0, shards).filter(shard -> verdicts.get(shard) != Verdict.VERIFIED))
+                .containsExactly(700);
+
+        write("all/late.parquet", LongStream.of(700));
+        assertThat(Site.verdicts(site.verifyAndRelease())).containsOnly(Verdict.VERIFIED);
+        List<String> archived = site.archiveFiles(1023);
+        Path bundle = bundle();
+        loseTheState();
+        restore(bundle);
+
+        assertThat(site.filesBelow("state"))
+                .filteredOn(file -> file.getParent().endsWith("evidence"))
+                .hasSize(2 * shards + 2);
+        site.verify();
+        assertThat(site.archiveFiles(1023)).isEqualTo(archived);
+    }
+
+    private void write(String name, LongStream ids) throws IOException {
+        site.write(name, new TestFile(TestColumn.longs("id", ids.boxed().toArray())).bytes());
+    }
+}
