@@ -25,6 +25,7 @@ public sealed interface Result
                 ProbeResult,
                 OffenderResult,
                 Result.Named,
+                Result.Each,
                 Result.Done,
                 Result.Stale,
                 Result.Trouble {
@@ -36,6 +37,10 @@ public sealed interface Result
     /** Names of work objects, or paths. */
     @JsonTypeName("named")
     record Named(List<String> names) implements Result {}
+
+    /** Those of a {@link Task.Batch}, in its order. */
+    @JsonTypeName("each")
+    record Each(List<Result> results) implements Result {}
 
     @JsonTypeName("done")
     record Done() implements Result {}

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
@@ -105,6 +107,13 @@ public final class TaskRunner {
             case ProofTask<?> task -> new ProofRunner(context, stores, reader).run(task);
 
             case ScratchTask<?> task -> ScratchRunner.run(task, context, stores);
+            case Task.Batch batch -> {
+                List<Result> results = new ArrayList<>();
+                for (Task<?> task : batch.tasks()) {
+                    results.add(run(task, context, stores, reader));
+                }
+                yield new Result.Each(results);
+            }
         };
     }
 }

@@ -9,9 +9,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import shardproof.api.JobStatus;
+import shardproof.evidence.Bundle;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
 import shardproof.reconcile.Verdict;
@@ -73,9 +75,13 @@ class LargeBundleTest extends OnRestores {
         loseTheState();
         restore(bundle);
 
-        assertThat(site.filesBelow("state"))
-                .filteredOn(file -> file.getParent().endsWith("evidence"))
-                .hasSize(2 * shards + 2);
+        try (Bundle opened = Bundle.open(bundle);
+                Stream<Path> saved = Files.list(opened.folder().nodes())) {
+            assertThat(saved.map(node -> site.path("state/work/evidence/" + node.getFileName())))
+                    .as("each shard's root and page, and the archive's")
+                    .hasSizeGreaterThan(2 * shards + 1)
+                    .allMatch(Files::exists);
+        }
         site.verify();
         assertThat(site.archiveFiles(1023)).isEqualTo(archived);
     }

@@ -158,6 +158,8 @@ record Answers(
     private Result answer(Task<?> any) {
         return switch (any) {
             case DatabaseTask<?> _ -> throw new IllegalArgumentException("the load has no database");
+            case Task.Batch batch ->
+                new Result.Each(batch.tasks().stream().map(this::of).toList());
             case ListingTask.ListFiles task -> new ModelledLister(estate, task).run();
             case ListingTask.Split task -> ModelledLister.split(estate, task);
             case ScanTask.Scan task -> scanned(task.chunk());

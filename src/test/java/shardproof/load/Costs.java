@@ -1,5 +1,6 @@
 package shardproof.load;
 
+import com.google.common.collect.Streams;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -85,6 +86,14 @@ record Costs(Answers answers, double compression) {
             this(waitSeconds, coreSeconds, workRequests, 0);
         }
 
+        Cost plus(Cost next) {
+            return new Cost(
+                    waitSeconds + next.waitSeconds,
+                    coreSeconds + next.coreSeconds,
+                    workRequests + next.workRequests,
+                    scratchBytes + next.scratchBytes);
+        }
+
         Cost over(double times) {
             return new Cost(waitSeconds / times, coreSeconds / times, workRequests / times, scratchBytes);
         }
@@ -94,6 +103,10 @@ record Costs(Answers answers, double compression) {
         Estate estate = answers.estate();
         return switch (any) {
             case DatabaseTask<?> _ -> throw new IllegalArgumentException("the load has no database");
+            case Task.Batch batch ->
+                Streams.zip(batch.tasks().stream(), ((Result.Each) result).results().stream(), this::of)
+                        .reduce(Cost::plus)
+                        .orElseThrow();
             case ListingTask.ListFiles _ -> {
                 long files = listedFiles((ListingResult.Listed) result);
                 long lists = ((ListingResult.Listed) result)

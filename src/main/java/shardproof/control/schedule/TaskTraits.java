@@ -31,6 +31,11 @@ record TaskTraits(int rank, int owner, long weight, Kind kind, long effort, bool
     record Kind(Class<?> type, Side side) {}
 
     static TaskTraits of(Task<?> task) {
+        if (task instanceof Task.Batch batch) {
+            TaskTraits each = of(batch.tasks().getFirst());
+            return new TaskTraits(
+                    each.rank, each.owner, each.weight, each.kind, batch.tasks().size(), each.ofGate);
+        }
         // Sources come before the archive, so that their keys are checked while the archive is scanned.
         int rank = switch (task) {
             case ScanTask.Scan scan -> scan.chunk().owner() == FileRole.ARCHIVE ? 4 : 3;

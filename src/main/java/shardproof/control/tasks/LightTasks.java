@@ -5,6 +5,7 @@ import shardproof.job.Job;
 import shardproof.job.Layout;
 import shardproof.store.Stores;
 import shardproof.task.CompareTask;
+import shardproof.task.CustodyTask;
 import shardproof.task.ManifestTask;
 import shardproof.task.Task;
 
@@ -29,16 +30,25 @@ record LightTasks(boolean remote) {
     boolean include(Task<?> task) {
         return remote
                 && switch (task) {
-                    case CompareTask.CheckUnique check -> check.shardRows() <= MOST_ROWS;
-                    case CompareTask.Compare compare ->
-                        compare.source().size() + compare.archive().size() <= MOST_OBJECTS && compare.cap() <= MOST_CAP;
+                    case Task.Batch batch -> include(batch.tasks().getFirst());
                     case CompareTask.Extract extract -> extract.bytes() <= MOST_REREAD_BYTES;
                     case CompareTask.Join join ->
                         join.shardBytes() <= MOST_JOINED_BYTES && join.packs().isEmpty();
-                    case ManifestTask.Inspect inspect -> inspect.parts() <= MOST_OBJECTS;
-                    case ManifestTask.InspectObjects inspect -> inspect.names().size() <= MOST_OBJECTS;
-                    case ManifestTask.Seal _ -> true;
-                    default -> false;
+                    default -> isSmallStepOfShard(task);
                 };
+    }
+
+    /** These read nothing but the work store, and any worker may run them. */
+    static boolean isSmallStepOfShard(Task<?> task) {
+        return switch (task) {
+            case CompareTask.CheckUnique check -> check.shardRows() <= MOST_ROWS;
+            case CompareTask.Compare compare ->
+                compare.source().size() + compare.archive().size() <= MOST_OBJECTS && compare.cap() <= MOST_CAP;
+            case ManifestTask.Inspect inspect -> inspect.parts() <= MOST_OBJECTS;
+            case ManifestTask.InspectObjects inspect -> inspect.names().size() <= MOST_OBJECTS;
+            case ManifestTask.Seal _ -> true;
+            case CustodyTask.FingerprintFiles files -> files.pages().size() == 1;
+            default -> false;
+        };
     }
 }

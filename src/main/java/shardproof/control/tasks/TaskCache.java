@@ -33,6 +33,7 @@ public final class TaskCache {
     private final KeptResults results;
     private final String salt;
     private final LightTasks light;
+    private final Batches batches;
 
     /** Results of an earlier leader's long tasks that came in before this one asked for them. */
     private final Map<String, Result> early = new HashMap<>();
@@ -48,6 +49,9 @@ public final class TaskCache {
         this.results = results;
         this.salt = salt;
         light = LightTasks.of(session.job, session.environment.workFolder());
+        batches = new Batches(
+                session.job.shardCount(),
+                task -> schedule(session.environment.randomId(), FileRole.NO_SHARD, task, WorkerChoice.any()));
     }
 
     long finishedTasks() {
@@ -106,7 +110,7 @@ public final class TaskCache {
                         choice -> schedule(session.environment.randomId(), owner, task, choice));
             case CompareTask.Extract read -> schedule(id, owner, task, session.disputes.secondReader(read.scans()));
             case ProofTask.SumScanned read -> schedule(id, owner, task, session.disputes.secondReader(read.scans()));
-            default -> schedule(id, owner, task, WorkerChoice.any());
+            default -> scheduleAnywhere(id, owner, task);
         };
     }
 
@@ -125,7 +129,11 @@ public final class TaskCache {
     }
 
     CompletableFuture<Result> submit(String id, Task<?> task) {
-        return counted(task, schedule(id, FileRole.NO_SHARD, task, WorkerChoice.any()));
+        return counted(task, scheduleAnywhere(id, FileRole.NO_SHARD, task));
+    }
+
+    private CompletableFuture<Result> scheduleAnywhere(String id, int owner, Task<?> task) {
+        return batches.takes(task) ? batches.run(task) : schedule(id, owner, task, WorkerChoice.any());
     }
 
     private CompletableFuture<Result> schedule(String id, int owner, Task<?> task, WorkerChoice choice) {
