@@ -171,6 +171,13 @@ final class Router implements Store {
     }
 
     @Override
+    public List<Latency> latencies() {
+        return remoteByProfile.values().stream()
+                .flatMap(remote -> remote.latencies().stream())
+                .toList();
+    }
+
+    @Override
     public void read(StoredFile file, MemorySegment into) throws IOException {
         var _ = readChecked(file, into, _ -> {});
     }

@@ -98,6 +98,11 @@ public interface Store extends AutoCloseable {
         return Map.of();
     }
 
+    /** For each bucket and kind of request that this process has lately had answered. */
+    default List<Latency> latencies() {
+        return List.of();
+    }
+
     /**
      * Fills {@code into}, whose size is the file's, with the very version that was listed. Where the store keeps a
      * checksum of the file, the bytes match it.
@@ -225,6 +230,7 @@ public interface Store extends AutoCloseable {
     /** Whether a write must outlast a power loss. */
     enum Durability {
         SYNCED,
+        /** Only for a path that gets no other content soon, since a second copy of the write may land late. */
         CACHED
     }
 }

@@ -52,6 +52,11 @@ final class AdaptiveLimiter {
         }
     }
 
+    /** It never passes a request that waits. */
+    boolean tryAcquire() {
+        return !permits.hasQueuedThreads() && permits.tryAcquire();
+    }
+
     synchronized void release(Load load) {
         int before = bound();
         double least = load == Load.LATE ? Math.min(bound, LEAST_IF_LATE) : LEAST;

@@ -2,6 +2,8 @@ package shardproof.store.s3;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CompletableFuture;
 import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -45,7 +47,7 @@ import shardproof.store.s3.HttpTransport.Sink;
  * One request and its answer. The connection's event loop does all the work and watches the deadlines, while the caller
  * waits. Once the exchange has ended, nothing touches the caller's memory.
  */
-final class HttpExchange {
+final class HttpExchange implements HttpTransport.Exchange {
     private static final int UPLOAD_PIECE_BYTES = 128 << 10;
 
     private final Call call;
@@ -54,9 +56,11 @@ final class HttpExchange {
     private final Channel channel;
     private final MemorySegment upload;
     private final long beganNanos = System.nanoTime();
-    private final CountDownLatch done = new CountDownLatch(1);
+    private final CompletableFuture<Void> done = new CompletableFuture<>();
     private final ByteArrayOutputStream kept = new ByteArrayOutputStream(0);
     private long silentUntilNanos;
+    private volatile long activeAtNanos = beganNanos;
+    private long longestSilenceNanos;
     private @Nullable Handler handler;
     private @Nullable Future<?> timer;
     private boolean sent;
@@ -107,14 +111,33 @@ final class HttpExchange {
         silentUntilNanos = beganNanos + call.deadlines().answer().toNanos();
     }
 
-    Response run() throws IOException {
+    void start() {
         var _ = opened.addListener(_ -> begin());
+    }
+
+    @Override
+    public CompletableFuture<Void> ended() {
+        return done;
+    }
+
+    @Override
+    public Duration silence() {
+        return Duration.ofNanos(System.nanoTime() - activeAtNanos);
+    }
+
+    @Override
+    public Duration longestSilence() {
+        return Duration.ofNanos(longestSilenceNanos);
+    }
+
+    @Override
+    public Response finish() throws IOException {
         try {
-            done.await();
+            done.get();
         } catch (InterruptedException e) {
-            IOException interrupted = Retries.interrupted();
-            channel.eventLoop().execute(() -> end(interrupted));
-            Uninterruptibles.awaitUninterruptibly(done);
+            endWith(Retries.interrupted());
+        } catch (ExecutionException e) {
+            throw new IllegalStateException("it only completes normally", e);
         } finally {
             Reference.reachabilityFence(call);
         }
@@ -124,6 +147,19 @@ final class HttpExchange {
             throw failure instanceof IOException cause ? cause : new RetryableException("S3 sent no answer");
         }
         return new Response(head.status(), head.headers(), kept.toByteArray(), head.waited());
+    }
+
+    @Override
+    public void close() {
+        if (!hasEnded()) {
+            endWith(new RetryableException("the request was given up"));
+        }
+    }
+
+    private void endWith(IOException cause) {
+        channel.eventLoop().execute(() -> end(cause));
+        done.join();
+        Reference.reachabilityFence(call);
     }
 
     /** Otherwise the connection is closed, since using it again would first take the rest of this exchange. */
@@ -162,6 +198,7 @@ final class HttpExchange {
         Mappings.passed(Objects.requireNonNull(call.body()), offset, count);
         var _ = channel.writeAndFlush(new DefaultHttpContent(piece)).addListener(written -> {
             if (written.isSuccess() && !hasEnded()) {
+                noteActivity(System.nanoTime());
                 sendFrom(offset + count);
             }
         });
@@ -184,6 +221,7 @@ final class HttpExchange {
             return;
         }
         long now = System.nanoTime();
+        noteActivity(now);
         if (message instanceof HttpResponse response && response.status().code() >= 200) {
             Map<String, String> headers = new HashMap<>();
             response.headers()
@@ -246,7 +284,12 @@ final class HttpExchange {
     }
 
     private boolean hasEnded() {
-        return done.getCount() == 0;
+        return done.isDone();
+    }
+
+    private void noteActivity(long now) {
+        longestSilenceNanos = Math.max(longestSilenceNanos, now - activeAtNanos);
+        activeAtNanos = now;
     }
 
     private void end(@Nullable Throwable cause) {
@@ -254,6 +297,7 @@ final class HttpExchange {
             return;
         }
         failure = cause;
+        noteActivity(System.nanoTime());
         if (timer != null) {
             timer.cancel(false);
         }
@@ -263,6 +307,6 @@ final class HttpExchange {
         if (!leftReusable() && channel.isOpen()) {
             var _ = channel.close();
         }
-        done.countDown();
+        done.complete(null);
     }
 }

@@ -1,5 +1,6 @@
 package shardproof.store.s3;
 
+import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.net.InetAddress;
@@ -56,12 +57,31 @@ interface HttpTransport extends AutoCloseable {
         }
     }
 
-    /** Takes a successful answer as it arrives, perhaps on another thread, but never after {@link #send} has ended. */
+    /** Takes a successful answer as it arrives, perhaps on another thread, but never after its exchange has ended. */
     interface Sink {
         void begin(Response head) throws IOException;
 
         /** The piece is valid only during the call. */
         void accept(MemorySegment piece) throws IOException;
+    }
+
+    /** A request under way. One thread uses it. */
+    interface Exchange extends AutoCloseable {
+        /** Completes normally, however it ends. */
+        CompletableFuture<Void> ended();
+
+        /** Since the last byte was sent or received. */
+        Duration silence();
+
+        /** Known once it has ended. */
+        Duration longestSilence();
+
+        /** Waits for the whole answer, and throws as {@link #send} does. */
+        Response finish() throws IOException;
+
+        /** Ends it unless it has ended, and returns once nothing touches the caller's memory. */
+        @Override
+        void close();
     }
 
     /**
@@ -71,7 +91,12 @@ interface HttpTransport extends AutoCloseable {
      * @throws RetryableException if the connection fails or a deadline passes
      * @throws shardproof.store.WorkerFaultException if this machine does not accept the server's certificate
      */
-    Response send(Call call, @Nullable Sink sink) throws IOException;
+    default Response send(Call call, @Nullable Sink sink) throws IOException {
+        return start(call, sink).finish();
+    }
+
+    /** The same without the wait. */
+    Exchange start(Call call, @Nullable Sink sink) throws IOException;
 
     @Override
     void close();

@@ -65,7 +65,7 @@ final class NettyTransport implements HttpTransport {
     }
 
     @Override
-    public Response send(Call call, @Nullable Sink sink) throws IOException {
+    public Exchange start(Call call, @Nullable Sink sink) throws IOException {
         URI origin = call.origin();
         boolean secure = origin.getScheme().equals("https");
         int port = origin.getPort() >= 0 ? origin.getPort() : secure ? 443 : 80;
@@ -73,11 +73,12 @@ final class NettyTransport implements HttpTransport {
         ChannelFuture pooled = takeIdle(route);
         ChannelFuture opened = pooled != null ? pooled : connect(route);
         HttpExchange exchange = new HttpExchange(call, sink, opened);
-        Response response = exchange.run();
-        if (exchange.leftReusable()) {
-            keep(route, opened);
-        }
-        return response;
+        exchange.start();
+        return new ObservedExchange(exchange, _ -> {
+            if (exchange.leftReusable()) {
+                keep(route, opened);
+            }
+        });
     }
 
     @Override

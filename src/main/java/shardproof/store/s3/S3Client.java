@@ -1,5 +1,8 @@
 package shardproof.store.s3;
 
+import shardproof.store.s3.HttpTransport.Exchange;
+import shardproof.store.Latency;
+import java.util.List;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
@@ -56,6 +59,7 @@ final class S3Client implements AutoCloseable {
     /** What this process knows of one bucket. */
     private final class Bucket {
         final AdaptiveLimiter limiter = new AdaptiveLimiter(MOST_IN_FLIGHT);
+        final Hedging hedging = new Hedging(limiter, System::nanoTime);
         final Throttling throttling;
         final CircuitBreaker breaker;
         volatile Location location;
@@ -88,7 +92,7 @@ final class S3Client implements AutoCloseable {
         /** A probe does not wait its turn. Any answer but a passing fault shows that the store is up. */
         private Response probe(S3Path root) throws IOException {
             S3Request request = S3Request.listing(new S3Path(root.bucket(), PROBED_FOLDER), 1, Map.of(), Map.of());
-            Response response = sendOnce(request, location, credentials.current(), policy.stall(), null);
+            Response response = start(request, location, credentials.current(), policy.stall(), null).finish();
             S3Error error = S3Error.of(response);
             if (error.isPassing() && !error.isThrottling()) {
                 throw new RetryableException(error.cause());
@@ -151,6 +155,12 @@ final class S3Client implements AutoCloseable {
         buckets.forEach((name, bucket) ->
                 bucket.throttling.notice().ifPresent(notice -> notices.put(new S3Path(name, "").root(), notice)));
         return notices;
+    }
+
+    List<Latency> latencies() {
+        return buckets.entrySet().stream()
+                .flatMap(each -> each.getValue().hedging.latencies(new S3Path(each.getKey(), "").root()).stream())
+                .toList();
     }
 
     /** Sends until the request succeeds or its attempts are used up. */
@@ -245,7 +255,9 @@ final class S3Client implements AutoCloseable {
         try {
             // Each request in a long queue would otherwise wait out a silence of its own.
             bucket.breaker.failIfDownSince(queuedAtNanos);
-            Response response = sendOnce(request, location, keys, timeout, sink);
+            Response response = new HedgedRequest(
+                            bucket.hedging, request.kind(), sink, lane -> start(request, location, keys, timeout, lane))
+                    .run(request.mayBeHedged() ? uploadTime(request) : null);
             // An answer that begins this late shows an overload, well before the request is given up and sent again.
             boolean late = response.waited().compareTo(timeout.dividedBy(3).plus(uploadTime(request))) > 0;
             load = late ? Load.LATE : response.status() == 503 ? Load.TURNED_AWAY : Load.FINE;
@@ -258,6 +270,7 @@ final class S3Client implements AutoCloseable {
                 bucket.served = true;
             } else if (isThrottled(request, S3Error.of(response))) {
                 load = Load.TURNED_AWAY;
+                bucket.hedging.note(load);
                 bucket.pause(S3Error.of(response), beganNanos);
             }
             return response;
@@ -268,10 +281,11 @@ final class S3Client implements AutoCloseable {
             throw e;
         } finally {
             bucket.limiter.release(load);
+            bucket.hedging.note(load);
         }
     }
 
-    private Response sendOnce(
+    private Exchange start(
             S3Request request, Location location, AwsCredentials keys, Duration timeout, @Nullable Sink sink)
             throws IOException {
         // A store may take in a whole upload before it sets to work, and giving up then only doubles that work.
@@ -283,19 +297,24 @@ final class S3Client implements AutoCloseable {
         Map<String, String> headers = request.sign(url, path, location.region, keys);
         String target = path + request.encodedQuery();
         Addresses.Address address = addresses.acquire(url.getHost());
-        boolean failed = false;
         try {
-            Response response = transport.send(
+            Exchange exchange = transport.start(
                     new HttpTransport.Call(
                             address.ip(), url, request.method(), target, headers, request.body(), deadlines),
                     sink);
-            failed = response.status() >= 500 && !isThrottled(request, S3Error.of(response));
-            return response;
-        } catch (RetryableException e) {
-            failed = true;
+            return new ObservedExchange(
+                    exchange,
+                    ending -> address.release(
+                            switch (ending) {
+                                case ObservedExchange.Answered(Response response) ->
+                                    response.status() >= 500 && !isThrottled(request, S3Error.of(response));
+                                case ObservedExchange.Failed(IOException cause) -> cause instanceof RetryableException;
+                                case ObservedExchange.Dropped() ->
+                                    exchange.longestSilence().compareTo(Hedging.LEAST_PATIENCE) >= 0;
+                            }));
+        } catch (IOException | RuntimeException e) {
+            address.release(false);
             throw e;
-        } finally {
-            address.release(failed);
         }
     }
 

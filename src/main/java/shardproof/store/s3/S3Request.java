@@ -1,5 +1,6 @@
 package shardproof.store.s3;
 
+import shardproof.store.Latency;
 import com.google.common.net.PercentEscaper;
 import java.lang.foreign.MemorySegment;
 import java.net.URI;
@@ -18,16 +19,22 @@ import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
  *
  * @param path the object, or for a listing the prefix
  * @param headers by lower-case name
+ * @param mayBeHedged whether no harm is done if a second copy lands, even after later requests
  */
 record S3Request(
         String method,
         S3Path path,
         Map<String, String> query,
         Map<String, String> headers,
-        @Nullable MemorySegment body) {
+        @Nullable MemorySegment body,
+        boolean mayBeHedged) {
     private static final AwsV4HttpSigner SIGNER = AwsV4HttpSigner.create();
     private static final PercentEscaper PATH = new PercentEscaper("-._~/", false);
     private static final PercentEscaper VALUE = new PercentEscaper("-._~", false);
+
+    S3Request(String method, S3Path path, Map<String, String> query, Map<String, String> headers, @Nullable MemorySegment body) {
+        this(method, path, query, headers, body, isRead(method));
+    }
 
     static S3Request of(String method, S3Path path, Map<String, String> headers) {
         return new S3Request(method, path, Map.of(), headers, null);
@@ -37,6 +44,16 @@ record S3Request(
         Map<String, String> all = new HashMap<>(query);
         all.putAll(Map.of("list-type", "2", "encoding-type", "url", "prefix", prefix.key(), "max-keys", "" + keys));
         return new S3Request("GET", prefix, all, headers, null);
+    }
+
+    Latency.Kind kind() {
+        return !isRead(method)
+                ? Latency.Kind.WRITE
+                : query.containsKey("max-keys") ? Latency.Kind.LIST : Latency.Kind.READ;
+    }
+
+    private static boolean isRead(String method) {
+        return method.equals("GET") || method.equals("HEAD");
     }
 
     /** What follows the bucket's own URL. */

@@ -1,5 +1,7 @@
 package shardproof.store.s3;
 
+import shardproof.store.Latency;
+import java.util.List;
 import com.google.common.base.CharMatcher;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -142,6 +144,11 @@ public final class S3Store implements Store {
     }
 
     @Override
+    public List<Latency> latencies() {
+        return client.latencies();
+    }
+
+    @Override
     public void read(StoredFile file, MemorySegment into) throws IOException {
         var _ = readChecked(file, into, _ -> {});
     }
@@ -189,18 +196,18 @@ public final class S3Store implements Store {
         return client.retries(object).run(() -> UnpinnedRead.whole(client, object));
     }
 
-    /** S3 has made an object durable by the time it answers, so both kinds of write are the same. */
+    /** S3 has made an object durable by the time it answers, so the two kinds of write differ only in their hedging. */
     @Override
     public void write(String path, MemorySegment content, Durability durability) throws IOException {
         if (content.byteSize() > LARGEST_PUT_BYTES) {
             throw new IOException(path + ": larger than the 5 GiB that S3 takes in one request");
         }
-        client.call(put(path, content));
+        client.call(put(path, content, durability == Durability.CACHED));
     }
 
     @Override
     public void writeOnce(String path, MemorySegment content) throws IOException {
-        sendOnce(put(path, content));
+        sendOnce(put(path, content, false));
     }
 
     @Override
@@ -229,8 +236,8 @@ public final class S3Store implements Store {
         }
     }
 
-    private S3Request put(String path, MemorySegment content) throws IOException {
-        return new S3Request("PUT", objectAt(path), Map.of(), ObjectChecksum.forUpload(content), content);
+    private S3Request put(String path, MemorySegment content, boolean mayBeHedged) throws IOException {
+        return new S3Request("PUT", objectAt(path), Map.of(), ObjectChecksum.forUpload(content), content, mayBeHedged);
     }
 
     @Override
