@@ -12,12 +12,16 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 
 /** Sends each path to its back end: the local disk, or S3 through the profile that the path's folder has. */
 final class Router implements Store {
     private final Store local;
     private final Connector connector;
+
+    /** Reaches the profiles that are not connected yet too. */
+    private final IntConsumer sharers;
 
     /** Shared with every view, and filled on first use: a local run needs no AWS settings, and loads no SDK. */
     private final Map<Optional<String>, Store> remoteByProfile;
@@ -29,7 +33,8 @@ final class Router implements Store {
         Store connect(Optional<String> profile) throws IOException;
     }
 
-    Router(Store local, Connector connector) {
+    Router(Store local, Connector connector, IntConsumer sharers) {
+        this.sharers = sharers;
         this.local = local;
         this.connector = connector;
         remoteByProfile = new ConcurrentHashMap<>();
@@ -40,6 +45,7 @@ final class Router implements Store {
     private Router(Router base, Map<String, String> profiles) {
         local = base.local;
         connector = base.connector;
+        sharers = base.sharers;
         remoteByProfile = base.remoteByProfile;
         profileByFolder = new HashMap<>(base.profileByFolder);
         profileByFolder.putAll(profiles);
@@ -168,6 +174,16 @@ final class Router implements Store {
         Map<String, String> notices = new TreeMap<>();
         remoteByProfile.values().forEach(remote -> notices.putAll(remote.throttling()));
         return notices;
+    }
+
+    @Override
+    public void shareRequestsAmong(int processes) {
+        sharers.accept(processes);
+    }
+
+    @Override
+    public Optional<ReadCost> readCost(StoredFile file) throws IOException {
+        return storeOf(file.path()).readCost(file);
     }
 
     @Override

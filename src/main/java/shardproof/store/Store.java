@@ -98,6 +98,14 @@ public interface Store extends AutoCloseable {
         return Map.of();
     }
 
+    /** Says how many processes share the operator's cap on requests, if there is one. */
+    default void shareRequestsAmong(int processes) {}
+
+    /** Asks without reading the file. It is empty for a store that charges nothing. */
+    default Optional<ReadCost> readCost(StoredFile file) throws IOException {
+        return Optional.empty();
+    }
+
     /** For each bucket and kind of request that this process has lately had answered. */
     default List<Latency> latencies() {
         return List.of();

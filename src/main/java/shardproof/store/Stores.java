@@ -48,11 +48,12 @@ public final class Stores {
     private static Store open(S3Settings settings, RetryPolicy policy) {
         return new Router(
                 new LocalStore(),
-                profile -> new S3Store(profile.map(settings::withProfile).orElse(settings), policy));
+                profile -> new S3Store(profile.map(settings::withProfile).orElse(settings), policy),
+                settings.cap()::shareAmong);
     }
 
     /** Sends S3's paths to {@code remote}, and all others to {@code local}. */
     public static Store of(Store local, Store remote) {
-        return new Router(local, _ -> remote);
+        return new Router(local, _ -> remote, _ -> {});
     }
 }

@@ -44,6 +44,7 @@ import shardproof.job.TopFolders;
 import shardproof.rules.PlaceRule;
 import shardproof.rules.StoreRule;
 import shardproof.store.Listing;
+import shardproof.store.Place;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
 import shardproof.survey.Plan.Figure;
@@ -292,6 +293,9 @@ public final class Planner {
             List<SampledListing.Entry> cold = data.stream()
                     .filter(entry -> entry.storage().needsRestore())
                     .toList();
+            StoreBill bill = StoreBill.of(store, name, data);
+            notes.addAll(
+                    bill.notes(!tops.isEmpty() && store.place(tops.getFirst()).kind() == Place.Kind.AMAZON));
             if (!cold.isEmpty()) {
                 problems.add(
                         Code.FILE_UNREADABLE,
@@ -300,6 +304,11 @@ public final class Planner {
                                         cold.size(),
                                         name,
                                         cold.getFirst().file().path()));
+            } else if (bill.archivedFile().isPresent()) {
+                problems.add(
+                        Code.FILE_UNREADABLE,
+                        "Some %s files lie in an archive tier of Intelligent-Tiering, and must be restored before they can be read, such as %s"
+                                .formatted(name, bill.archivedFile().get()));
             } else if (!data.isEmpty()
                     && sample.items().isEmpty()
                     && sample.faults().isEmpty()) {

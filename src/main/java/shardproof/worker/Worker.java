@@ -206,6 +206,7 @@ public final class Worker implements AutoCloseable {
                 List.copyOf(held),
                 Map.copyOf(Maps.transformValues(taskContexts, each -> each.whole.counters.activity())),
                 throttled.isEmpty() ? null : throttled));
+        store.shareRequestsAmong(reply.workers());
         heartbeatMillis = Math.clamp(
                 reply.workers() * FLEET_HEARTBEAT.toMillis(), HEARTBEAT.toMillis() / 10, HEARTBEAT.toMillis());
         dropped.clear();

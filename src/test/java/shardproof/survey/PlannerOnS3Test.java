@@ -24,11 +24,13 @@ import shardproof.job.SideSettings;
 import shardproof.oracle.DuckDb;
 import shardproof.store.Store;
 import shardproof.store.Stores;
+import shardproof.store.s3.AsAmazon;
 import shardproof.store.server.Bucket;
 import shardproof.store.server.LoopbackS3;
 import shardproof.store.server.LoopbackS3.Answer;
 import shardproof.store.server.ServedObject;
 import shardproof.survey.Plan.Figure;
+import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
 
 @Tag("slow")
 class PlannerOnS3Test {
@@ -71,6 +73,43 @@ class PlannerOnS3Test {
                         "STANDARD", new Figure(rows.size(), true), "DEEP_ARCHIVE", new Figure(2 * rows.size(), true)));
         assertThat(plan.archive().sampledFiles()).isEqualTo(1);
         assertThat(plan.problems()).singleElement().asString().contains("restored", "lake/data/b");
+    }
+
+    @Test
+    void tellsWhatAmazonWillCharge() throws IOException {
+        ServedObject encrypted = rows.withHeader("x-amz-server-side-encryption", "aws:kms");
+        bucket.objects()
+                .put(
+                        "export/0/part",
+                        encrypted
+                                .withChecksum(DefaultChecksumAlgorithm.CRC32C, List.of())
+                                .withHeader("x-amz-server-side-encryption-bucket-key-enabled", "true")
+                                .withHeader("x-amz-storage-class", "INTELLIGENT_TIERING"));
+        bucket.objects().remove("lake/data/a");
+        for (int file = 0; file < 900; file++) {
+            bucket.objects().put("lake/data/" + file, encrypted.withHeader("x-amz-storage-class", "GLACIER_IR"));
+        }
+
+        List<String> notes;
+        try (Store amazon = AsAmazon.open(server.environment("http://127.0.0.1"))) {
+            notes = Planner.plan(job, List.of(0), Set.of(), amazon).notes();
+        }
+
+        assertThat(notes)
+                .anyMatch(note -> note.contains("100% of the archive's bytes are downloaded twice"))
+                .anyMatch(note -> note.contains("archive takes about 1,800 requests to KMS"))
+                .anyMatch(note ->
+                        note.contains("archive costs about $0.02: $0.02 for requests, $0.00 for retrieval and $0.01"))
+                .anyMatch(note -> note.contains("read of the source") && note.contains("dearest tier"))
+                .noneMatch(note -> note.contains("source's bytes") || note.contains("source takes"));
+        assertThat(plan().notes()).anyMatch(note -> note.contains("twice")).noneMatch(note -> note.contains("$"));
+    }
+
+    @Test
+    void findsAnArchiveTierThatNoListingShows() throws IOException {
+        bucket.objects().put("lake/data/b", rows.withHeader("x-amz-archive-status", "ARCHIVE_ACCESS"));
+
+        assertThat(plan().problems()).singleElement().asString().contains("restored", "lake/data/b");
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.store.Latency;
 import shardproof.store.s3.AdaptiveLimiter.Load;
@@ -16,15 +17,18 @@ import shardproof.store.s3.HttpTransport.Response;
 import shardproof.store.s3.HttpTransport.Sink;
 
 /**
- * Sends a request, and once more on another connection if it stays silent for too long. The first goes on meanwhile. The hedge
+ * Sends a request, and again on another connection if it stays silent for too long. The first goes on meanwhile. A hedge
  * counts only if it succeeds sooner, so every error and deadline is the first one's.
  */
 final class HedgedRequest {
+    /** One at a time. Where some requests fail or stall, so do some hedges. */
+    private static final int MOST_HEDGES = 2;
+
     private final Hedging hedging;
     private final Latency.Kind kind;
     private final Sender sender;
     private final @Nullable SharedSink sink;
-    private boolean hedged;
+    private int hedges;
 
     interface Sender {
         Exchange start(@Nullable Sink sink) throws IOException;
@@ -45,31 +49,38 @@ final class HedgedRequest {
     Response run(@Nullable Duration grace) throws IOException {
         Exchange first = start();
         try {
-            Response won = grace != null && awaitTurn(first, grace) ? race(first) : null;
+            Response won = null;
+            while (won == null
+                    && grace != null
+                    && hedges < MOST_HEDGES
+                    && awaitSilence(first, first.ended(), grace, hedging::begin)) {
+                won = race(first, grace);
+            }
             Response response = won != null ? won : first.finish();
             if (response.isSuccess()) {
                 first.close();
-                hedging.waitsOf(kind).add(first.longestSilence(), hedged);
+                hedging.waitsOf(kind).add(first.longestSilence(), hedges > 0);
             } else if (sink != null && sink.hasBegun()) {
                 // The caller would send the same request again, into a sink that is no longer empty.
                 throw new RetryableException("S3 answered " + response.status());
             }
             return response;
         } catch (RetryableException.TimedOut e) {
-            hedging.waitsOf(kind).add(first.longestSilence(), hedged);
+            hedging.waitsOf(kind).add(first.longestSilence(), hedges > 0);
             throw e;
         } finally {
             first.close();
         }
     }
 
-    /** Returns false once the exchange has ended, and true once it is late and a hedge may begin. */
-    private boolean awaitTurn(Exchange first, Duration grace) throws InterruptedIOException {
+    /** Returns false once {@code ended} completes, and true once the exchange is late and {@code mayGoOn} agrees. */
+    private boolean awaitSilence(Exchange watched, CompletableFuture<?> ended, Duration grace, BooleanSupplier mayGoOn)
+            throws InterruptedIOException {
         // Nearly all end within the least patience, and need no look at the histogram.
-        Duration nap = Hedging.LEAST_PATIENCE;
-        while (!endsWithin(first.ended(), nap.toNanos())) {
-            Duration left = hedging.patience(kind).plus(grace).minus(first.silence());
-            if (!left.isPositive() && hedging.begin()) {
+        Duration nap = Hedging.LEAST_PATIENCE.minus(watched.silence());
+        while (!endsWithin(ended, nap.toNanos())) {
+            Duration left = hedging.patience(kind).plus(grace).minus(watched.silence());
+            if (!left.isPositive() && mayGoOn.getAsBoolean()) {
                 return true;
             }
             nap = left.isPositive() ? left : Hedging.LEAST_PATIENCE;
@@ -78,11 +89,12 @@ final class HedgedRequest {
     }
 
     /** Returns the hedge's answer if that has won. */
-    private @Nullable Response race(Exchange first) throws IOException {
-        hedged = true;
+    private @Nullable Response race(Exchange first, Duration grace) throws IOException {
+        hedges++;
         Load load = Load.UNKNOWN;
         try (Exchange second = start()) {
-            var _ = endsWithin(CompletableFuture.anyOf(first.ended(), second.ended()), Long.MAX_VALUE);
+            var _ = awaitSilence(
+                    second, CompletableFuture.anyOf(first.ended(), second.ended()), grace, () -> hedges < MOST_HEDGES);
             if (!second.ended().isDone()) {
                 return null;
             }

@@ -29,10 +29,12 @@ final class Hedging {
     private static final int TIMES_USUAL = 3;
 
     private final AdaptiveLimiter limiter;
+    private final RequestCap cap;
     private final Map<Latency.Kind, RecentWaits> waits;
     private int savedAnswers = MOST_SAVED_HEDGES * ANSWERS_A_HEDGE;
 
-    Hedging(AdaptiveLimiter limiter, LongSupplier nanos) {
+    Hedging(AdaptiveLimiter limiter, RequestCap cap, LongSupplier nanos) {
+        this.cap = cap;
         this.limiter = limiter;
         waits = Maps.toMap(Arrays.asList(Latency.Kind.values()), _ -> new RecentWaits(nanos));
     }
@@ -45,7 +47,7 @@ final class Hedging {
 
     /** A hedge needs a free turn, and waits for none. If it gets one, {@link #end} must follow. */
     synchronized boolean begin() {
-        boolean allowed = savedAnswers >= ANSWERS_A_HEDGE && limiter.tryAcquire();
+        boolean allowed = savedAnswers >= ANSWERS_A_HEDGE && cap.tryTurn() && limiter.tryAcquire();
         savedAnswers -= allowed ? ANSWERS_A_HEDGE : 0;
         return allowed;
     }

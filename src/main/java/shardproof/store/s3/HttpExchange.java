@@ -2,11 +2,8 @@ package shardproof.store.s3;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.CompletableFuture;
 import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -35,7 +32,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import shardproof.store.Mappings;
@@ -157,9 +155,12 @@ final class HttpExchange implements HttpTransport.Exchange {
     }
 
     private void endWith(IOException cause) {
-        channel.eventLoop().execute(() -> end(cause));
-        done.join();
-        Reference.reachabilityFence(call);
+        try {
+            channel.eventLoop().execute(() -> end(cause));
+            done.join();
+        } finally {
+            Reference.reachabilityFence(call);
+        }
     }
 
     /** Otherwise the connection is closed, since using it again would first take the rest of this exchange. */

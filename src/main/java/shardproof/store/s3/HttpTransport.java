@@ -1,6 +1,5 @@
 package shardproof.store.s3;
 
-import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.net.InetAddress;
@@ -8,6 +7,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Carries single HTTP/1.1 exchanges over pooled connections. It neither retries nor follows redirects. */

@@ -32,7 +32,7 @@ final class RecentWaits {
 
     synchronized void add(Duration wait, boolean hedged) {
         advance();
-        double bin = Math.ceil(Math.log(Math.max(1, wait.toMillis())) / Math.log(BIN_RATIO));
+        double bin = Math.ceil(Math.log(Math.max(1, (double) wait.toMillis())) / Math.log(BIN_RATIO));
         current.bins[(int) Math.min(BINS - 1, bin)]++;
         current.requests++;
         current.hedged += hedged ? 1 : 0;

@@ -1,22 +1,22 @@
 package shardproof.store.s3;
 
-import shardproof.store.s3.HttpTransport.Exchange;
-import shardproof.store.Latency;
-import java.util.List;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import shardproof.store.ExpiredCredentialsException;
+import shardproof.store.Latency;
 import shardproof.store.Place;
 import shardproof.store.WorkerFaultException;
 import shardproof.store.s3.AdaptiveLimiter.Load;
 import shardproof.store.s3.HttpTransport.Deadlines;
+import shardproof.store.s3.HttpTransport.Exchange;
 import shardproof.store.s3.HttpTransport.Response;
 import shardproof.store.s3.HttpTransport.Sink;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
@@ -59,7 +59,7 @@ final class S3Client implements AutoCloseable {
     /** What this process knows of one bucket. */
     private final class Bucket {
         final AdaptiveLimiter limiter = new AdaptiveLimiter(MOST_IN_FLIGHT);
-        final Hedging hedging = new Hedging(limiter, System::nanoTime);
+        final Hedging hedging = new Hedging(limiter, settings.cap(), System::nanoTime);
         final Throttling throttling;
         final CircuitBreaker breaker;
         volatile Location location;
@@ -92,7 +92,8 @@ final class S3Client implements AutoCloseable {
         /** A probe does not wait its turn. Any answer but a passing fault shows that the store is up. */
         private Response probe(S3Path root) throws IOException {
             S3Request request = S3Request.listing(new S3Path(root.bucket(), PROBED_FOLDER), 1, Map.of(), Map.of());
-            Response response = start(request, location, credentials.current(), policy.stall(), null).finish();
+            Response response = start(request, location, credentials.current(), policy.stall(), null)
+                    .finish();
             S3Error error = S3Error.of(response);
             if (error.isPassing() && !error.isThrottling()) {
                 throw new RetryableException(error.cause());
@@ -253,6 +254,10 @@ final class S3Client implements AutoCloseable {
         Load load = Load.UNKNOWN;
         bucket.limiter.acquire();
         try {
+            if (!settings.cap().tryTurn()) {
+                bucket.throttling.capped();
+                settings.cap().awaitTurn();
+            }
             // Each request in a long queue would otherwise wait out a silence of its own.
             bucket.breaker.failIfDownSince(queuedAtNanos);
             Response response = new HedgedRequest(

@@ -89,7 +89,7 @@ final class S3Keyring implements Keyring {
         }
     }
 
-    private static boolean isCold(Response head) {
+    static boolean isCold(Response head) {
         boolean restored = head.header("x-amz-restore").orElse("").contains("ongoing-request=\"false\"");
         return head.header("x-amz-archive-status").isPresent()
                 || (S3Page.isArchiveTier(head.header("x-amz-storage-class").orElse("")) && !restored);

@@ -1,6 +1,5 @@
 package shardproof.store.s3;
 
-import shardproof.store.Latency;
 import com.google.common.net.PercentEscaper;
 import java.lang.foreign.MemorySegment;
 import java.net.URI;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import shardproof.store.Latency;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
@@ -32,7 +32,12 @@ record S3Request(
     private static final PercentEscaper PATH = new PercentEscaper("-._~/", false);
     private static final PercentEscaper VALUE = new PercentEscaper("-._~", false);
 
-    S3Request(String method, S3Path path, Map<String, String> query, Map<String, String> headers, @Nullable MemorySegment body) {
+    S3Request(
+            String method,
+            S3Path path,
+            Map<String, String> query,
+            Map<String, String> headers,
+            @Nullable MemorySegment body) {
         this(method, path, query, headers, body, isRead(method));
     }
 

@@ -3,6 +3,7 @@ package shardproof.store.s3;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -66,23 +67,42 @@ public final class S3Settings {
 
     private final @Nullable String namedProfile;
 
-    private S3Settings(Map<String, String> variables, boolean ofMachine, @Nullable String namedProfile) {
+    /** One for all profiles. */
+    private final RequestCap cap;
+
+    private S3Settings(Map<String, String> variables, boolean ofMachine) {
+        this(variables, ofMachine, null, new RequestCap(capIn(variables).orElse(0), System::nanoTime));
+    }
+
+    private S3Settings(
+            Map<String, String> variables, boolean ofMachine, @Nullable String namedProfile, RequestCap cap) {
+        this.cap = cap;
         this.variables = Map.copyOf(variables);
         this.ofMachine = ofMachine;
         this.namedProfile = namedProfile;
     }
 
     public static S3Settings fromEnvironment() {
-        return new S3Settings(System.getenv(), true, null);
+        return new S3Settings(System.getenv(), true);
     }
 
     /** Reads nothing but these variables, and the files that they name. */
     public static S3Settings fromVariables(Map<String, String> variables) {
-        return new S3Settings(variables, false, null);
+        return new S3Settings(variables, false);
     }
 
     public S3Settings withProfile(String name) {
-        return new S3Settings(variables, ofMachine, name);
+        return new S3Settings(variables, ofMachine, name, cap);
+    }
+
+    public RequestCap cap() {
+        return cap;
+    }
+
+    private static Optional<Integer> capIn(Map<String, String> variables) {
+        return Optional.ofNullable(variables.get(RequestCap.VARIABLE))
+                .map(Ints::tryParse)
+                .filter(rate -> rate > 0);
     }
 
     /**
@@ -90,7 +110,12 @@ public final class S3Settings {
      * @param region where a bucket is looked for first
      */
     record Resolved(
-            @Nullable URI endpoint, String region, boolean fips, boolean dualStack, Credentials.Source credentials) {
+            @Nullable URI endpoint,
+            String region,
+            boolean fips,
+            boolean dualStack,
+            Credentials.Source credentials,
+            RequestCap cap) {
         Place place() {
             if (endpoint == null) {
                 return Place.ofAmazon(region);
@@ -126,6 +151,9 @@ public final class S3Settings {
 
     /** Reads the files. */
     Resolved resolve() throws WorkerFaultException {
+        if (variable(RequestCap.VARIABLE).isPresent() && capIn(variables).isEmpty()) {
+            throw fault(RequestCap.VARIABLE + " must be a whole number above 0, such as 2000");
+        }
         ProfileFile files;
         try {
             files = files();
@@ -151,7 +179,8 @@ public final class S3Settings {
                 region,
                 flag(files, "use_fips_endpoint"),
                 flag(files, "use_dualstack_endpoint"),
-                credentials(files, region));
+                credentials(files, region),
+                cap);
     }
 
     /** Whether requests can be signed for this address and sent to it. */

@@ -1,7 +1,5 @@
 package shardproof.store.s3;
 
-import shardproof.store.Latency;
-import java.util.List;
 import com.google.common.base.CharMatcher;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -10,14 +8,17 @@ import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.store.FolderIdentity;
+import shardproof.store.Latency;
 import shardproof.store.Listing;
 import shardproof.store.NoSuchBucketException;
 import shardproof.store.Place;
+import shardproof.store.ReadCost;
 import shardproof.store.Replication;
 import shardproof.store.Retention;
 import shardproof.store.Store;
@@ -141,6 +142,11 @@ public final class S3Store implements Store {
     @Override
     public Map<String, String> throttling() {
         return client.throttling();
+    }
+
+    @Override
+    public Optional<ReadCost> readCost(StoredFile file) throws IOException {
+        return Optional.of(new WholeRead(client, file).cost());
     }
 
     @Override

@@ -71,6 +71,15 @@ final class Throttling {
                 "The store has left a request unanswered, so workers wait: " + bucket + ": " + cause);
     }
 
+    /** What the store itself has done matters more. */
+    void capped() {
+        if (notice().isEmpty()) {
+            latest = new Notice(
+                    System.nanoTime() + REPORTED_FOR.toNanos(),
+                    "Workers wait for their share of " + RequestCap.VARIABLE + ": " + bucket);
+        }
+    }
+
     /** Why the store has lately made requests wait. */
     Optional<String> notice() {
         return Optional.ofNullable(latest)

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import shardproof.common.Parallel;
+import shardproof.store.ReadCost;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
 
@@ -74,6 +75,23 @@ final class WholeRead {
         }
         throw new IOException(
                 file.path() + ": its bytes do not match the store's checksum of it (read " + MOST_READS + " times)");
+    }
+
+    /** Takes an ETag that may be an MD5 to be one. */
+    ReadCost cost() throws IOException {
+        HttpTransport.Response head = object.head(Map.of(), ObjectChecksum.WANTED);
+        boolean confirmed = usable(ObjectChecksum.of(head)).isPresent()
+                || usable(ObjectChecksum.ofETag(head, file.size())).isPresent();
+        int downloads = confirmed ? 1 : 2;
+        long parts = Math.max(1, Math.ceilDiv(file.size(), PART_BYTES));
+        return new ReadCost(
+                parts * downloads + (parts > 1 ? 1 : 0) + partSizes.size(),
+                downloads,
+                head.header("x-amz-server-side-encryption").orElse("").startsWith("aws:kms")
+                        && !head.header("x-amz-server-side-encryption-bucket-key-enabled")
+                                .orElse("")
+                                .equals("true"),
+                S3Keyring.isCold(head));
     }
 
     /** Compares the bytes as they arrive, and so takes no memory. */

@@ -75,10 +75,17 @@ class HedgedStoreTest {
 
         stallNext(proxy, stall);
         assertThat(list()).containsExactly(file);
-        assertThat(store.latencies())
-                .extracting(Latency::kind)
-                .containsExactly(Latency.Kind.READ, Latency.Kind.LIST);
+        assertThat(store.latencies()).extracting(Latency::kind).containsExactly(Latency.Kind.READ, Latency.Kind.LIST);
         assertThat(store.latencies()).allMatch(each -> each.hedged() > 0 && each.slowestMillis() >= 1000);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"RESET", "HALF_THEN_SILENCE"})
+    void aHedgeThatFailsTooIsReplaced(Delivery mishap) throws IOException {
+        List<Delivery> deliveries = List.of(Delivery.SILENCE, mishap, Delivery.WHOLE);
+        proxy.apply((request, s3) -> s3.ask(request).delivered(deliveries.get(requests.getAndIncrement())));
+
+        assertThat(store.read(PATH)).isEqualTo(content);
     }
 
     @Test

@@ -26,7 +26,7 @@ import shardproof.store.s3.HttpTransport.Sink;
 class HedgingTest {
     private final AtomicLong nanos = new AtomicLong();
     private final AdaptiveLimiter limiter = new AdaptiveLimiter(100);
-    private final Hedging hedging = new Hedging(limiter, nanos::get);
+    private final Hedging hedging = new Hedging(limiter, new RequestCap(0, nanos::get), nanos::get);
     private final ByteArrayOutputStream taken = new ByteArrayOutputStream();
     private final List<Response> heads = new ArrayList<>();
     private final SharedSink shared = new SharedSink(new Sink() {
