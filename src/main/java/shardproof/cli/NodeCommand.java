@@ -171,7 +171,7 @@ final class NodeCommand {
             return worker;
         }
 
-        /** On SIGTERM, as when a spot machine is reclaimed, the tasks go back at once and count against no file. */
+        /** On SIGTERM, as when a spot machine is reclaimed, the worker saves what it has done, and the rest counts against no file. */
         private static void leave(Closeable worker) {
             try {
                 worker.close();

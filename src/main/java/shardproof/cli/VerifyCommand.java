@@ -52,6 +52,9 @@ final class VerifyCommand extends JobCommand {
     @Mixin
     private final SqlOptions sql = new SqlOptions();
 
+    @Mixin
+    private final TimeoutOption timeout = new TimeoutOption();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         EarlierLists.remove(folder, scope);
@@ -66,7 +69,7 @@ final class VerifyCommand extends JobCommand {
         List<Integer> shards = scope.orAll(file.job());
         EvidenceFolder evidence = folder == null ? null : EvidenceFolder.create(folder);
 
-        try (Connection service = where.openOrCreate(file.job())) {
+        try (Connection service = where.openOrCreate(file.job()).until(timeout.deadline())) {
             RunWatcher.Ended ended = RunWatcher.verify(service, file, shards, moved, err());
             boolean released = true;
             if (release && !ended.early()) {

@@ -26,6 +26,7 @@ public final class WorkerNode {
             parts.register(store::close);
             Worker worker = Worker.start(name, client, store, folder.resolve("spill"), slots);
             parts.register(worker::close);
+            parts.register(worker::drain);
             claimed.markStarted();
         } catch (IOException | RuntimeException e) {
             try (parts) {

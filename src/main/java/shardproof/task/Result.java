@@ -85,6 +85,7 @@ public sealed interface Result
     /**
      * The work store or the worker failed, or a whole store is down; the task waits and runs again.
      *
+     * @param storeDown also set for keys that have expired, which like an outage cannot be a typing error
      * @param workerFault set if the fault is this worker's own, so that another may do better
      */
     @JsonTypeName("stalled")

@@ -103,6 +103,17 @@ public sealed interface ScanResult extends Result {
         }
     }
 
+    /**
+     * What a scan has read so far, from which any worker can go on. It is no outcome: only the scheduler keeps it, for as
+     * long as the task is open, so whatever puts the task in doubt covers its checkpoints too.
+     *
+     * @param task the hash of the task, since another leader may give the same id to a task with other terms
+     * @param scan its page lies in scratch
+     * @param files how many of the chunk's first files have had their turn
+     */
+    @JsonTypeName("checkpoint")
+    record Checkpoint(String task, Task.Stored scan, int files) implements ScanResult {}
+
     /** A value that the shard map lacks, with the number of its rows and one file that holds it. */
     record Unmapped(String value, long rows, String file) {
         public Unmapped plus(Unmapped other) {

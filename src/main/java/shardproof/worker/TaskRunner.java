@@ -1,5 +1,7 @@
 package shardproof.worker;
 
+import static java.util.Objects.requireNonNullElse;
+import shardproof.store.ExpiredCredentialsException;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -60,7 +62,7 @@ public final class TaskRunner {
         InputReader reader = new InputReader(context, beforeFile, assignment.careful());
         Result result;
         try {
-            result = context.places.whileInPlace(assignment, () -> run(assignment.task(), context, stores, reader));
+            result = context.places.whileInPlace(assignment, () -> run(assignment, context, stores, reader));
         } catch (RefusalException e) {
             result = e.trouble();
         } catch (LostObjectException e) {
@@ -90,14 +92,15 @@ public final class TaskRunner {
         }
         boolean down = cause instanceof StoreDownException;
         Code workerFault = cause instanceof StoreAccessException access && !down ? access.code() : null;
-        return new Result.Stalled(String.valueOf(cause.getMessage()), down, workerFault);
+        return new Result.Stalled(
+                String.valueOf(cause.getMessage()), down || cause instanceof ExpiredCredentialsException, workerFault);
     }
 
-    private static Result run(Task<?> any, TaskContext context, TaskStores stores, InputReader reader)
+    private static Result run(Assignment assignment, TaskContext context, TaskStores stores, InputReader reader)
             throws IOException {
-        return switch (any) {
+        return switch (assignment.task()) {
             case ListingTask<?> task -> ListingRunner.run(task, context, stores);
-            case ScanTask<?> task -> ScanRunner.run(task, context, stores, reader);
+            case ScanTask<?> task -> ScanRunner.run(task, requireNonNullElse(assignment.parts(), Assignment.Parts.WHOLE), context, stores, reader);
             case CompareTask<?> task -> CompareRunner.run(task, context, stores, reader);
             case OffenderTask<?> task -> OffenderRunner.run(task, context, stores, reader);
             case ManifestTask<?> task -> ManifestRunner.run(task, context, stores);

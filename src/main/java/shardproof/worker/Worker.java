@@ -1,5 +1,7 @@
 package shardproof.worker;
 
+import shardproof.task.ScanResult;
+import com.google.common.collect.Lists;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -54,6 +56,11 @@ public final class Worker implements AutoCloseable {
     private static final Duration RETRY_WHEN_TURNED_AWAY = Duration.ofSeconds(5);
     private static final Duration CLOSE_WAIT = Duration.ofSeconds(2);
     private static final Duration LEAVE_WAIT = Duration.ofMillis(1500);
+
+    /** Kubernetes, and the spot machines of Google and Azure, allow 30 s. */
+    private static final Duration DRAIN_WAIT = Duration.ofSeconds(20);
+
+    private static final Duration DRAIN_CHECK = Duration.ofMillis(20);
     private static final int MAX_REPORTS = 32;
 
     /** Beyond so many jobs, those that have had no new task for a while are dropped. Any number may be at work. */
@@ -77,18 +84,23 @@ public final class Worker implements AutoCloseable {
 
     private final Set<String> dropped = ConcurrentHashMap.newKeySet();
     private final Map<String, ConnectionLease> connectionLeases = new ConcurrentHashMap<>();
-    private final BlockingQueue<Report> reports = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Outgoing> reports = new LinkedBlockingQueue<>();
     private final AtomicInteger sharesTaken = new AtomicInteger();
     private final Semaphore placeFreed = new Semaphore(0);
     private final Map<String, Contexts> taskContexts = new ConcurrentHashMap<>();
     private final Scanners scanners = new Scanners(HEAP_BYTES);
     private volatile int capacity;
+    private volatile boolean leaving;
+    private volatile boolean leaderIsAway;
     private volatile boolean closing;
     private long sequence;
     private long heartbeatMillis = HEARTBEAT.toMillis();
 
     /** What a job's ordinary tasks share, and what its light ones do. */
     private record Contexts(String workFolder, TaskContext whole, TaskContext light, Stopwatch sinceLastTask) {}
+
+    /** After any but the {@code last} report of a task, this worker goes on with it. */
+    private record Outgoing(Report report, boolean last) {}
 
     private interface Step {
         void run() throws InterruptedException;
@@ -128,9 +140,19 @@ public final class Worker implements AutoCloseable {
             LOG.warn("Cannot clear {}: {}", folder, e.toString());
         }
         worker.repeat(worker::poll);
-        List<Report> unanswered = new ArrayList<>();
+        List<Outgoing> unanswered = new ArrayList<>();
         worker.repeat(() -> worker.handIn(unanswered));
         return worker;
+    }
+
+    /** Takes no more tasks, and gives those that it has some time to end. A scan ends early, with a checkpoint. */
+    public void drain() {
+        leaving = true;
+        LOG.info("This worker takes no more tasks, and ends the {} that it has", held.size());
+        Stopwatch waited = Stopwatch.createStarted();
+        while (!held.isEmpty() && !leaderIsAway && waited.elapsed().compareTo(DRAIN_WAIT) < 0) {
+            Uninterruptibles.sleepUninterruptibly(DRAIN_CHECK);
+        }
     }
 
     /** Hands its tasks back, so that they are not counted as lost, and stops. */
@@ -141,13 +163,13 @@ public final class Worker implements AutoCloseable {
         }
         // Set before the tasks are interrupted, which would end them with faults that are not their files'.
         closing = true;
-        List<Report> finished = new ArrayList<>();
+        List<Outgoing> finished = new ArrayList<>();
         reports.drainTo(finished);
         threads.shutdownNow();
         connectionLeases.values().forEach(ConnectionLease::end);
-        Thread leaving = Thread.ofPlatform().daemon().start(() -> leave(finished));
-        Uninterruptibles.joinUninterruptibly(leaving, LEAVE_WAIT);
-        leaving.interrupt();
+        Thread farewell = Thread.ofPlatform().daemon().start(() -> leave(Lists.transform(finished, Outgoing::report)));
+        Uninterruptibles.joinUninterruptibly(farewell, LEAVE_WAIT);
+        farewell.interrupt();
         var _ = Uninterruptibles.awaitTerminationUninterruptibly(threads, CLOSE_WAIT);
         scanners.clear();
     }
@@ -155,7 +177,7 @@ public final class Worker implements AutoCloseable {
     private void leave(List<Report> finished) {
         try {
             if (!finished.isEmpty()) {
-                api.call(new Request.Finish(id, finished));
+                api.call(new Request.Finish(id, List.copyOf(finished)));
             }
             api.call(new Request.Poll(id, name, JobContext.SOFTWARE, Long.MAX_VALUE, 0, 0, List.of(), Map.of(), null));
         } catch (RuntimeException e) {
@@ -178,7 +200,9 @@ public final class Worker implements AutoCloseable {
     private void attempt(Step step) throws InterruptedException {
         try {
             step.run();
+            leaderIsAway = false;
         } catch (UnavailableException e) {
+            leaderIsAway = true;
             Thread.sleep(RETRY);
         } catch (RuntimeException | OutOfMemoryError e) {
             if (!threads.isShutdown()) {
@@ -201,7 +225,7 @@ public final class Worker implements AutoCloseable {
                 name,
                 JobContext.SOFTWARE,
                 ++sequence,
-                slots,
+                leaving ? 0 : slots,
                 freePlaces(),
                 List.copyOf(held),
                 Map.copyOf(Maps.transformValues(taskContexts, each -> each.whole.counters.activity())),
@@ -222,7 +246,7 @@ public final class Worker implements AutoCloseable {
             taskContexts.values().removeIf(each -> !each.workFolder.equals(reply.workFolder()));
         }
         for (Assignment assignment : reply.tasks()) {
-            if (held.add(assignment.id())) {
+            if (!leaving && held.add(assignment.id())) {
                 if (reply.connected().contains(assignment.id())) {
                     connectionLeases.put(
                             assignment.id(),
@@ -237,7 +261,7 @@ public final class Worker implements AutoCloseable {
     }
 
     private int freePlaces() {
-        return Math.max(0, capacity - Math.ceilDiv(sharesTaken.get(), Assignment.SHARES_A_PLACE));
+        return leaving ? 0 : Math.max(0, capacity - Math.ceilDiv(sharesTaken.get(), Assignment.SHARES_A_PLACE));
     }
 
     private void executeUnderLease(Assignment assignment) {
@@ -256,7 +280,7 @@ public final class Worker implements AutoCloseable {
         try {
             TaskContext taskContext = taskContext(assignment);
             try (var files = taskContext.counters.new TaskFiles(assignment.task())) {
-                report = runner.run(assignment, taskContext, path -> {
+                report = runInParts(assignment, taskContext, path -> {
                     beforeFile(assignment, path);
                     files.begin();
                 });
@@ -275,13 +299,24 @@ public final class Worker implements AutoCloseable {
                 beganMillis,
                 System.currentTimeMillis() - beganMillis,
                 report.bytesRead());
-        if (!closing) {
-            reports.add(report);
+        if (leaving && report.result() instanceof Result.Stalled) {
+            held.remove(assignment.id());
+        } else if (!closing) {
+            reports.add(new Outgoing(report, true));
         }
         sharesTaken.addAndGet(-assignment.shares());
         if (freePlaces() > 0) {
             placeFreed.release();
         }
+    }
+
+    private Report runInParts(Assignment assignment, TaskContext taskContext, Consumer<String> beforeFile) {
+        Report report = runner.run(assignment, taskContext, beforeFile);
+        while (report.result() instanceof ScanResult.Checkpoint checkpoint && !leaving) {
+            reports.add(new Outgoing(report, false));
+            report = runner.run(assignment.after(checkpoint), taskContext, beforeFile);
+        }
+        return report;
     }
 
     private void beforeFile(Assignment assignment, String path) {
@@ -314,6 +349,7 @@ public final class Worker implements AutoCloseable {
                 }
                 TaskContext whole = new TaskContext(context, store, folder, slots, HEAP_BYTES, scanners);
                 whole.findings = Optional.of(findings);
+                whole.isLeaving = () -> leaving;
                 known = new Contexts(
                         context.workFolder(),
                         whole,
@@ -327,13 +363,13 @@ public final class Worker implements AutoCloseable {
         }
     }
 
-    private void handIn(List<Report> unanswered) throws InterruptedException {
+    private void handIn(List<Outgoing> unanswered) throws InterruptedException {
         if (unanswered.isEmpty()) {
             unanswered.add(reports.take());
             reports.drainTo(unanswered, MAX_REPORTS - 1);
         }
-        Reports.handIn(api, id, unanswered);
-        unanswered.forEach(report -> held.remove(report.id()));
+        Reports.handIn(api, id, Lists.transform(unanswered, Outgoing::report));
+        unanswered.stream().filter(Outgoing::last).forEach(each -> held.remove(each.report.id()));
         unanswered.clear();
     }
 }

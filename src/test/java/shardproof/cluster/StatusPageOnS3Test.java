@@ -85,11 +85,11 @@ class StatusPageOnS3Test {
     /** It comes last, since it sets the only worker aside. */
     @Test
     @Order(Integer.MAX_VALUE)
-    void expiredKeysAreNamedForTheShardAndTheWorker() throws Exception {
+    void expiredKeysAreNamedForTheRunAndTheWorker() throws Exception {
         verifyWhile("expired", _ -> Answer.error(400, "ExpiredToken"));
-        browser.find("#grid .REFUSED");
-        assertThat(browser.find("#findings").getText()).contains("the S3 keys have expired");
+        browser.awaitText("#notes", "Stalled: s3://expired/: the S3 keys have expired");
         browser.awaitText("#workers", "Set aside: s3://expired/: the S3 keys have expired");
+        recover();
     }
 
     private static void verifyWhile(String name, LoopbackS3.Handler fault) throws Exception {

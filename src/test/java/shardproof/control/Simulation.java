@@ -1,5 +1,8 @@
 package shardproof.control;
 
+import shardproof.store.ExpiredCredentialsException;
+import shardproof.store.StoreDownException;
+import shardproof.store.StoreAccessException;
 import static shardproof.control.SimulationWorkStore.EVIDENCE;
 import static shardproof.control.SimulationWorkStore.SCRATCH;
 import static shardproof.control.SimulationWorkStore.WORK;
@@ -33,6 +36,11 @@ final class Simulation {
     /** From this seed on, sound shards are released and deleted, and only the leader and the work store fail. */
     static final long FIRST_DELETING_SEED = 1_000_000_000;
 
+    /** From this seed to that one, workers are also spot machines, and the input has outages that no run may end of. */
+    static final long FIRST_FLEET_SEED = 500_000_000;
+
+    private static final String OUTAGE = "an outage of the input";
+    private static final int LONG_OUTAGE_MILLIS = 700_000;
     private static final int FAULTY_MILLIS = 30_000;
     private static final int PATIENCE_MILLIS = 300_000;
 
@@ -47,6 +55,8 @@ final class Simulation {
     private final SimulationOperators operators;
     private final List<SimulationWorker> workers = new ArrayList<>();
     private final boolean deleting;
+    private final boolean fleet;
+    private @Nullable StoreAccessException outage;
     private boolean faulty = true;
     private boolean changeOnAccess;
     private SimulationStore.@Nullable Access failingAccess;
@@ -133,11 +143,17 @@ final class Simulation {
     private Simulation(long seed, Bug bug, Consumer<String> listener) {
         events = new SimulationEvents(seed, listener);
         deleting = seed >= FIRST_DELETING_SEED;
-        scale = seed < 0 ? SimulationScale.large(events) : SimulationScale.TRUE_SIZE;
+        fleet = seed >= FIRST_FLEET_SEED && !deleting;
+        scale = seed < 0 || (fleet && seed % 2 == 0) ? SimulationScale.large(events) : SimulationScale.TRUE_SIZE;
         work = new SimulationWorkStore(events, store);
         files = new SimulationFiles(events, store, 1 + events.below(3));
         promises = new SimulationPromises(events, files, work);
-        log = new SimulationLog(events, bug, promises::committed);
+        log = new SimulationLog(events, bug, (command, state) -> {
+            promises.committed(command, state);
+            if (fleet) {
+                requireNoEndByOutage(command);
+            }
+        });
         controls = new SimulationControls(events, log, store, promises::assigned);
         operators = new SimulationOperators(events, controls, files, promises);
         store.hook = this::onAccess;
@@ -169,7 +185,7 @@ final class Simulation {
     private void runFaults() {
         controls.elect(0);
         for (int count = events.below(3); count >= 0; count--) {
-            workers.add(new SimulationWorker(events, controls, store, scale));
+            workers.add(newWorker());
         }
         for (int count = deleting ? 0 : events.below(3); count > 0; count--) {
             var _ = files.change();
@@ -181,7 +197,47 @@ final class Simulation {
         } else {
             startFaults();
         }
+        if (fleet) {
+            startFaultsOfFleets();
+        }
         events.runFor(FAULTY_MILLIS);
+    }
+
+    private SimulationWorker newWorker() {
+        var worker = new SimulationWorker(events, controls, store, scale);
+        worker.leastParts = fleet ? events.any(List.of(1, 2, 100)) : 1;
+        return worker;
+    }
+
+    private void startFaultsOfFleets() {
+        repeat("worker leaves", 2000, () -> workers.set(events.below(workers.size()), newWorker())
+                .leave());
+        perhaps("outage", 10_000, () -> during(MOST_FAULT_MILLIS / 2, down -> outage = down ? newOutage() : null));
+    }
+
+    private StoreAccessException newOutage() {
+        return events.oneIn(2) ? new StoreDownException(OUTAGE) : new ExpiredCredentialsException(OUTAGE);
+    }
+
+    /** It lasts longer than anything but a run waits, and the leader dies in the middle of it. */
+    private void runLongOutage() {
+        outage = newOutage();
+        operators.verify(true, false);
+        events.runFor(LONG_OUTAGE_MILLIS / 20);
+        boolean waited = !idle();
+        controls.elect(0);
+        events.runFor(LONG_OUTAGE_MILLIS);
+        if (waited && !idle()) {
+            events.note("run outlasted a long outage", "");
+        }
+        outage = null;
+    }
+
+    private void requireNoEndByOutage(Command command) {
+        // A release must follow its request closely, so it does not wait.
+        boolean ends = command instanceof VerdictCommand.Decide
+                || (command instanceof Command.Finish && !command.toString().contains("no shard is released"));
+        events.require(!ends || !command.toString().contains(OUTAGE), "an outage ends no run", "%s", command);
     }
 
     private Outcome run() {
@@ -193,6 +249,9 @@ final class Simulation {
         events.runFor(MOST_FAULT_MILLIS);
         // A slow worker's last task, and then a late copy of its report, may still be under way.
         events.runFor(MOST_FAULT_MILLIS + SimulationControls.MOST_LATE_MILLIS);
+        if (fleet && events.oneIn(8)) {
+            runLongOutage();
+        }
         events.require(events.runUntil(this::idle, PATIENCE_MILLIS), SimulationPromises.ENDS, "a run never ends");
         operators.conclude();
         return new Outcome(events.trace(), events.counts);
@@ -257,8 +316,7 @@ final class Simulation {
 
         perhaps("worker dies", 6000, () -> {
             int index = events.below(workers.size());
-            workers.set(index, new SimulationWorker(events, controls, store, scale))
-                    .kill();
+            workers.set(index, newWorker()).kill();
         });
         perhaps("worker paused", 8000, () -> events.any(workers).actor.pause(events.below(MOST_FAULT_MILLIS)));
         perhaps("task hangs", 3000, () -> events.any(workers).hangs = true);
@@ -308,6 +366,9 @@ final class Simulation {
                 "input is only read",
                 "%s",
                 path);
+        if (outage != null && !store.locating) {
+            throw outage;
+        }
         if (faulty && changeOnAccess && events.oneIn(access == SimulationStore.Access.READ ? 20 : 300)) {
             events.note("change during " + access, path);
             changeFile();

@@ -38,6 +38,9 @@ final class SimulationStore implements Store {
     /** Whether listings go on showing an overwritten input file as it was last read, as from a cache. */
     volatile boolean staleListings;
 
+    /** Whether a worker is saying where it finds the folders, for which it asks nothing of a store like S3. */
+    volatile boolean locating;
+
     private final NavigableMap<String, Held> lastRead = new ConcurrentSkipListMap<>();
     private final NavigableMap<String, Held> files = new ConcurrentSkipListMap<>();
     private final AtomicLong versions = new AtomicLong();

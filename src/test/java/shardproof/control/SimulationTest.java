@@ -83,6 +83,23 @@ class SimulationTest {
         }
     }
 
+    @Test
+    void thePromisesHoldOnSpotWorkersAndNoOutageEndsARun() {
+        long first = Simulation.FIRST_FLEET_SEED + FIRST;
+        Map<String, Long> counts = passAll(LongStream.range(first, first + SEEDS / 8));
+
+        if (SEEDS >= LEAST_SEEDS) {
+            assertThat(counts)
+                    .containsKeys(
+                            "checkpoint handed on",
+                            "scan ended from a checkpoint",
+                            "run outlasted a long outage",
+                            "decided VERIFIED",
+                            "decided MISMATCH",
+                            "released");
+        }
+    }
+
     /** Only the ledger's roster then tells a deletion from a change, which about one ordinary seed in 700 puts to the test. */
     @Test
     void thePromisesHoldWhenAHalfDeletedSourceLosesItsManifest() {

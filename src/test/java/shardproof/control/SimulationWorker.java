@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import static java.util.Objects.requireNonNullElse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -37,6 +38,9 @@ final class SimulationWorker {
     /** Whether one of its next tasks hangs, as on a stuck disk, while the worker goes on polling. */
     boolean hangs;
 
+    /** It cuts each scan into at least so many parts, whatever the leader asks for. */
+    int leastParts = 1;
+
     final SimulationMount mount;
 
     private final SimulationEvents events;
@@ -51,6 +55,9 @@ final class SimulationWorker {
     private int executing;
     private long sequence;
     private boolean polling;
+
+    /** How many more files it parses before it is told to leave; negative once it has been. */
+    private int filesToNotice = Integer.MAX_VALUE;
 
     SimulationWorker(
             SimulationEvents events, SimulationControls controls, SimulationStore store, SimulationScale scale) {
@@ -72,14 +79,24 @@ final class SimulationWorker {
         }
     }
 
+    /** As on SIGTERM, which may come in the middle of a task. */
+    void leave() {
+        filesToNotice = events.below(3) - 1;
+        actor.after(events.below(Simulation.MOST_FAULT_MILLIS / 2), this::kill);
+    }
+
+    private boolean isLeaving() {
+        return filesToNotice < 0;
+    }
+
     private void poll() {
         if (polling) {
             return;
         }
         polling = true;
-        int wanted = Math.max(0, slots - executing);
+        int wanted = isLeaving() ? 0 : Math.max(0, slots - executing);
         Request.Poll poll = new Request.Poll(
-                id, id, JobContext.SOFTWARE, ++sequence, slots, wanted, List.copyOf(held), Map.of(), null);
+                id, id, JobContext.SOFTWARE, ++sequence, isLeaving() ? 0 : slots, wanted, List.copyOf(held), Map.of(), null);
         controls.call(actor, id, poll, this::take, () -> pollAfter(RETRY_MILLIS));
     }
 
@@ -91,12 +108,15 @@ final class SimulationWorker {
     private void take(Reply.Assigned reply) {
         dropped = reply.dropped();
         for (Assignment assignment : reply.tasks()) {
-            if (held.add(assignment.id())) {
+            if (!isLeaving() && held.add(assignment.id())) {
                 executing++;
+                if (assignment.parts() != null && assignment.parts().from() != null) {
+                    events.note("checkpoint handed on", id);
+                }
                 actor.after(events.below(mostTaskMillis), () -> prepare(assignment));
             }
         }
-        pollAfter(executing < slots ? 0 : HEARTBEAT_MILLIS);
+        pollAfter(executing < slots && !isLeaving() ? 0 : HEARTBEAT_MILLIS);
     }
 
     private void prepare(Assignment assignment) {
@@ -119,6 +139,7 @@ final class SimulationWorker {
                         taskContext.clear();
                     }
                     taskContext = new TaskContext(context, mount.store, Path.of("unused"), 1, HEAP_BYTES);
+                    taskContext.isLeaving = this::isLeaving;
                     execute(assignment, taskContext);
                 },
                 stall);
@@ -131,6 +152,7 @@ final class SimulationWorker {
             return;
         }
         Task<?> task = scale.shrink(inSmallChunks(assignment.task()));
+        Assignment.Parts parts = requireNonNullElse(assignment.parts(), Assignment.Parts.WHOLE);
         Assignment own = new Assignment(
                 assignment.id(),
                 assignment.job(),
@@ -138,32 +160,45 @@ final class SimulationWorker {
                 task,
                 assignment.careful(),
                 false,
-                assignment.places());
+                assignment.places(),
+                null,
+                new Assignment.Parts(Math.max(leastParts, parts.count()), parts.from()));
+        store.locating = task instanceof ListingTask.Locate;
         Report report = scale.magnify(TaskRunner.run(own, shop, path -> {
+            filesToNotice--;
             if (dropped.contains(assignment.id())) {
                 throw new CancellationException("nobody waits for this task");
             }
         }));
+        store.locating = false;
         Result result = report.result();
         events.note("task " + result.getClass().getSimpleName(), id + " " + assignment.id() + " " + name(assignment));
         noteParts(task, result);
         events.require(!(result instanceof Result.Crashed), "nothing breaks off", "%s", result);
-        actor.after(events.below(mostTaskMillis), () -> finish(report));
+        if (parts.from() != null && result instanceof ScanResult.Scanned) {
+            events.note("scan ended from a checkpoint", id);
+        }
+        if (result instanceof ScanResult.Checkpoint checkpoint && !isLeaving()) {
+            handIn(report, () -> {});
+            actor.after(events.below(mostTaskMillis), () -> execute(assignment.after(checkpoint), shop));
+        } else {
+            actor.after(events.below(mostTaskMillis), () -> finish(report));
+        }
     }
 
     private void finish(Report report) {
         executing--;
-        handIn(report);
+        handIn(report, () -> held.remove(report.id()));
         poll();
     }
 
-    private void handIn(Report report) {
+    private void handIn(Report report, Runnable answered) {
         controls.call(
                 actor,
                 id,
                 new Request.Finish(id, List.of(report)),
-                done -> held.remove(report.id()),
-                () -> actor.after(RETRY_MILLIS, () -> handIn(report)));
+                done -> answered.run(),
+                () -> actor.after(RETRY_MILLIS, () -> handIn(report, answered)));
     }
 
     private void noteParts(Task<?> task, Result result) {

@@ -19,6 +19,9 @@ import shardproof.common.Failures;
 
 /** Waits for a check or an erasure. Workers list the stores, so a cluster that has none would never answer. */
 final class CheckWaiter {
+    /** Enough for a worker to restart. */
+    static final Duration WITHOUT_WORKERS = Duration.ofSeconds(30);
+
     private static final int POLLS = 10;
 
     private CheckWaiter() {}

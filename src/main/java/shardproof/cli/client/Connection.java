@@ -1,5 +1,6 @@
 package shardproof.cli.client;
 
+import java.time.Instant;
 import com.google.common.base.Strings;
 import com.google.common.base.Verify;
 import com.google.common.collect.Lists;
@@ -28,25 +29,31 @@ import shardproof.store.Stores;
 /**
  * A command's connection to the service, with the requests that several commands make.
  *
+ * @param remote whether the service is a cluster, which may come back after it was unavailable
  * @param told gets the reason why a request waits
+ * @param deadline when the command stops waiting for a run
  */
-public record Connection(Api api, Closeable onClose, Consumer<String> told) implements Api, AutoCloseable {
+public record Connection(Api api, Closeable onClose, boolean remote, Consumer<String> told, Instant deadline) implements Api, AutoCloseable {
     private static final int MAX_REPORTS = 3;
 
     /** Of the 64 MiB that a request may have, this leaves room for the job and for JSON's escapes. */
     private static final int MAX_CERTIFICATE_CHARACTERS = 48 << 20;
 
     public Connection(Api api, Closeable onClose) {
-        this(api, onClose, _ -> {});
+        this(api, onClose, false, _ -> {}, Instant.MAX);
     }
 
     public Connection telling(Consumer<String> listener) {
-        return new Connection(api, onClose, listener);
+        return new Connection(api, onClose, remote, listener, deadline);
+    }
+
+    public Connection until(Instant end) {
+        return new Connection(api, onClose, remote, told, end);
     }
 
     /** The same connection behind a {@link RollbackGuard}, whose warnings are {@link #told}. */
     public Connection guardedBy(SavedCheckpoints saved) {
-        return new Connection(new RollbackGuard(api, saved, told), onClose, told);
+        return new Connection(new RollbackGuard(api, saved, told), onClose, remote, told, deadline);
     }
 
     public static Connection local(Path state) throws IOException {
@@ -67,7 +74,7 @@ public record Connection(Api api, Closeable onClose, Consumer<String> told) impl
                 return cluster.call(ClientPlaces.addTo(request, cluster, store));
             }
         };
-        return new Connection(statingPlaces, store::close);
+        return new Connection(statingPlaces, store::close, true, _ -> {}, Instant.MAX);
     }
 
     @Override
@@ -134,7 +141,7 @@ public record Connection(Api api, Closeable onClose, Consumer<String> told) impl
 
     /** Like {@link #call}, for a request that needs workers. */
     public <R> R await(Request<R> request) {
-        return CheckWaiter.await(api, request, RunWatcher.OUTAGE_TIMEOUT, told);
+        return CheckWaiter.await(api, request, CheckWaiter.WITHOUT_WORKERS, told);
     }
 
     /** Callers take "no refusal" as a pass, so an outcome that is left out must not reach them. */

@@ -1,5 +1,7 @@
 package shardproof.cli.client;
 
+import org.jspecify.annotations.Nullable;
+import java.time.Instant;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
@@ -15,9 +17,6 @@ import shardproof.job.JobFile;
 
 /** Asks for a run and watches it. The service does the work, so a watcher that dies changes nothing on a cluster. */
 public final class RunWatcher {
-    /** Enough for an election, or for a restart of the control nodes. */
-    static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(30);
-
     private static final long SHORTEST_GAP_MILLIS = 10;
     private static final long LONGEST_GAP_MILLIS = 250;
 
@@ -38,37 +37,49 @@ public final class RunWatcher {
             throws InterruptedException {
         JobStatus end;
         try (var display = new ProgressDisplay(err, Terminal.ERROR)) {
-            end = follow(service, job.name(), run, display, OUTAGE_TIMEOUT);
+            end = follow(service, job.name(), run, display);
         }
         return new Ended(service.status(job, shards), end.notedRun() >= run);
     }
 
-    static JobStatus follow(Api api, String job, long run, ProgressDisplay display, Duration timeout)
+    /** The run goes on while a cluster is out of reach, so only the deadline ends that wait. */
+    static JobStatus follow(Connection service, String job, long run, ProgressDisplay display)
             throws InterruptedException {
         long startNanos = System.nanoTime();
-        long answeredNanos = startNanos;
         while (true) {
+            JobStatus status;
             try {
-                JobStatus status = api.call(new Request.Status(job, null, List.of(), false));
-                answeredNanos = System.nanoTime();
-                if (status.finishedRun() >= run) {
-                    return status;
-                }
-                if (status.progress() != null) {
-                    display.show(status.progress(), Objects.requireNonNullElse(status.warnings(), List.of()));
-                } else if (status.warnings() != null) {
-                    display.warn(status.warnings());
-                }
+                status = service.call(new Request.Status(job, null, List.of(), false));
             } catch (UnavailableException e) {
-                if (System.nanoTime() - answeredNanos > timeout.toNanos()) {
+                if (!service.remote()) {
                     throw e;
                 }
+                requireTime(service.deadline(), e.getMessage());
                 display.warn(List.of("waiting: " + e.getMessage()));
+                Thread.sleep(LONGEST_GAP_MILLIS);
+                continue;
             }
+            if (status.finishedRun() >= run) {
+                return status;
+            }
+            if (status.progress() != null) {
+                display.show(status.progress(), Objects.requireNonNullElse(status.warnings(), List.of()));
+            } else if (status.warnings() != null) {
+                display.warn(status.warnings());
+            }
+            requireTime(service.deadline(), status.progress() == null ? null : status.progress().stalled());
             // Polling adds at most a two-hundredth to a run's time, and slows down as the run grows longer.
             long elapsedMillis =
                     Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
             Thread.sleep(Math.clamp(elapsedMillis / 200, SHORTEST_GAP_MILLIS, LONGEST_GAP_MILLIS));
+        }
+    }
+
+    private static void requireTime(Instant deadline, @Nullable String obstacle) {
+        if (!Instant.now().isBefore(deadline)) {
+            throw new UnavailableException("--timeout has passed before the run's end"
+                    + (obstacle == null ? "" : " (" + obstacle + ")")
+                    + ". Finished work is kept, and on a cluster the run goes on.");
         }
     }
 }

@@ -1,5 +1,6 @@
 package shardproof.control.schedule;
 
+import java.util.Map;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,6 +31,8 @@ final class Dispatcher {
     private final StragglerDetector stragglers = new StragglerDetector();
     private final WorkerFaults faults;
     private final ServerLimits servers;
+    private final Attrition attrition;
+    private final Map<String, RunPause> runs;
     private final Supplier<Stream<KnownWorker>> workers;
     private boolean dispatchDue;
 
@@ -41,12 +44,16 @@ final class Dispatcher {
             LongSupplier ticks,
             WorkerFaults faults,
             ServerLimits servers,
+            Attrition attrition,
+            Map<String, RunPause> runs,
             Supplier<Stream<KnownWorker>> workers) {
         this.workers = workers;
         this.faults = faults;
         this.loop = loop;
         this.ticks = ticks;
         this.servers = servers;
+        this.attrition = attrition;
+        this.runs = runs;
     }
 
     void open(OpenTask task) {
@@ -95,10 +102,12 @@ final class Dispatcher {
         long now = ticks.getAsLong();
         KnownWorker first = Iterables.getFirst(task.holders, null);
         boolean byFirst = first == null || first.poll.worker().equals(finisher);
-        if (first != null && !byFirst && task.holders.size() > 1 && 2 * (now - task.since) < task.ticksBeforeCopy) {
+        if (first != null && !byFirst && task.holders.size() > 1 && !task.losses.wasResumed() && 2 * (now - task.since) < task.ticksBeforeCopy) {
             first.fallBehind(now);
         }
+        if (!task.losses.wasResumed()) {
         stragglers.finished(task, now - task.since + (byFirst && task.holders.size() > 1 ? task.ticksBeforeCopy : 0));
+        }
     }
 
     void hold(KnownWorker worker) {
@@ -126,7 +135,7 @@ final class Dispatcher {
     void ask(KnownWorker worker) {
         for (OpenTask question : worker.questions.values()) {
             if (unsent.remove(question)) {
-                worker.grant(question, ticks.getAsLong());
+                grant(worker, question);
             }
         }
     }
@@ -158,6 +167,7 @@ final class Dispatcher {
                     && task.addressee == null
                     && !ServerLimits.applyTo(task)
                     && !task.runsAlone()
+                    && !isPaused(task)
                     && (slow.test(task) || task.holders.iterator().next().lags(now))) {
                 idle.removeIf(worker -> !worker.hasRoom() || worker.leases.size() >= worker.poll.slots());
                 idle.stream()
@@ -168,7 +178,7 @@ final class Dispatcher {
                         .findFirst()
                         .ifPresent(worker -> {
                             task.ticksBeforeCopy = now - task.since;
-                            worker.grant(task, now);
+                            grant(worker, task);
                         });
             }
         }
@@ -193,7 +203,7 @@ final class Dispatcher {
             KnownWorker worker = idle.next();
             if (worker.leases.isEmpty() && faults.mayRun(worker, toRunAlone.getFirst())) {
                 worker.reserved = true;
-                worker.grant(toRunAlone.removeFirst(), ticks.getAsLong());
+                grant(worker, toRunAlone.removeFirst());
             }
         }
         chooseDraining();
@@ -209,7 +219,7 @@ final class Dispatcher {
 
     private void chooseDraining() {
         Predicate<KnownWorker> fit =
-                worker -> !toRunAlone.isEmpty() && !worker.reserved && faults.mayRun(worker, toRunAlone.getFirst());
+                worker -> !toRunAlone.isEmpty() && !worker.reserved && !worker.isLeaving() && faults.mayRun(worker, toRunAlone.getFirst());
         if (draining == null || !fit.test(draining)) {
             draining = waiting.stream()
                     .filter(fit)
@@ -221,12 +231,25 @@ final class Dispatcher {
     private boolean grantNext(KnownWorker worker, Predicate<OpenTask> wanted) {
         OpenTask task = queue.next(
                 each -> each.avoids(worker) || !each.choice.permits(worker),
-                wanted.and(first -> faults.mayRun(worker, first) && !isLeftToOthers(worker, first)));
+                wanted.and(first -> faults.mayRun(worker, first) && !isPaused(first) && !isLeftToOthers(worker, first)));
         if (task != null) {
             queue.remove(task);
-            worker.grant(task, ticks.getAsLong());
+            grant(worker, task);
         }
         return task != null;
+    }
+
+    private void grant(KnownWorker worker, OpenTask task) {
+        RunPause run = runs.get(task.job());
+        if (run != null) {
+            run.granted(task, ticks.getAsLong());
+        }
+        worker.grant(task, attrition.partsOf(stragglers.usualTicks(task)), ticks.getAsLong());
+    }
+
+    private boolean isPaused(OpenTask task) {
+        RunPause run = runs.get(task.job());
+        return run != null && run.holdsBack(task, ticks.getAsLong());
     }
 
     /** A worker that lags helps only with a backlog, whose end it cannot delay, or with what no other may do. */

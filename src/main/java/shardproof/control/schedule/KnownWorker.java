@@ -58,8 +58,13 @@ final class KnownWorker {
         return poll.activity().getOrDefault(job, WorkerActivity.NONE);
     }
 
-    boolean hasLeft() {
+    /** It takes no more tasks, but may still be ending those that it has. */
+    boolean isLeaving() {
         return poll.slots() == 0;
+    }
+
+    boolean hasLeft() {
+        return isLeaving() && poll.running().isEmpty();
     }
 
     /** Whether it has lately been slow to poll or to work. */
@@ -87,8 +92,8 @@ final class KnownWorker {
         return !granted.isEmpty();
     }
 
-    /** Leases a task that the worker has yet to hear of. */
-    void grant(OpenTask task, long tick) {
+    /** Leases a task that the worker has yet to hear of. A scan is cut into at least so many parts. */
+    void grant(OpenTask task, int parts, long tick) {
         lease(task, tick);
         Assignment plain = task.assignment;
         // A task that runs alone gets all the memory that a task may have.
@@ -100,13 +105,14 @@ final class KnownWorker {
                 reserved,
                 plain.light() && !reserved,
                 task.addressee == null ? admitted.get(plain.job()) : null,
-                plain.load()));
+                plain.load(), task.losses.parts(parts)));
         grantedShares += granted.getLast().shares();
     }
 
     void lease(OpenTask task, long tick) {
         task.since = tick;
         task.reporter = null;
+        task.losses.leased();
         task.holders.add(this);
         task.choice.heldBy(this);
         leases.add(task);

@@ -1,5 +1,6 @@
 package shardproof.control.schedule;
 
+import shardproof.task.ScanTask;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -16,9 +17,6 @@ final class OpenTask {
     /** The order in which one job's tasks are assigned. */
     static final Comparator<OpenTask> ORDER = Comparator.comparing((OpenTask task) -> task.traits, TaskTraits.ORDER)
             .thenComparingLong(task -> task.number);
-
-    /** A task lost this often runs alone, so that the next losses are its own. */
-    private static final int LOSSES_TO_RUN_ALONE = 2;
 
     /** A listing is refused at once, as for lack of a right, and waits out an outage. */
     private static final int MOST_LISTERS = 8;
@@ -44,7 +42,7 @@ final class OpenTask {
     /** The tick at which it last stalled, or -1. */
     long stalledAt = -1;
 
-    int losses;
+    final Losses losses;
 
     /** The worker that has reported on it since it was last leased. Any other holder may still be running it. */
     @Nullable
@@ -52,10 +50,6 @@ final class OpenTask {
 
     /** How often the work store, or the disk of its worker, has refused it. */
     int refusedWrites;
-
-    /** The input file that it was last known to read. */
-    @Nullable
-    String file;
 
     final TaskTraits traits;
 
@@ -78,6 +72,7 @@ final class OpenTask {
         this.addressee = addressee;
         this.assignment = assignment;
         this.number = number;
+        losses = new Losses(assignment.task() instanceof ScanTask.Scan);
         traits = TaskTraits.of(assignment.task());
     }
 
@@ -105,6 +100,6 @@ final class OpenTask {
     }
 
     boolean runsAlone() {
-        return addressee == null && losses >= LOSSES_TO_RUN_ALONE;
+        return addressee == null && losses.callForRunningAlone();
     }
 }

@@ -54,8 +54,6 @@ public final class Scheduler {
 
     private static final int SECOND_LOOK_FACTOR = 4;
 
-    private static final int LOSSES_TO_REFUSE = 5;
-
     private static final int REFUSED_WRITES_TO_GIVE_UP = 30;
 
     private final Dispatcher dispatcher;
@@ -70,17 +68,21 @@ public final class Scheduler {
     /** When a task of each job has last ended, or a worker has last reported progress on one. */
     private final Map<String, Long> lastMoveByJob = new HashMap<>();
 
+    /** By job, for the run that is under way. */
+    private final Map<String, RunPause> runs = new HashMap<>();
+
     private final Map<String, KnownWorker> workers = new LinkedHashMap<>();
 
     /** Who holds tasks that this leader has not asked for, as after a fail-over. */
     private final Map<String, KnownWorker> unasked = new HashMap<>();
 
     private final Map<String, Activity> activity = new HashMap<>();
+    private final Attrition attrition = new Attrition();
     private final Stalls stalls = new Stalls();
     private final WorkerFaults faults = new WorkerFaults(this::present);
 
     private long ticks;
-    private final boolean waitsForRoom;
+    private final boolean onCluster;
     private long submitted;
     private int slots;
 
@@ -88,16 +90,28 @@ public final class Scheduler {
         this(loop, true);
     }
 
-    /** Under {@code --state} nobody makes room while the command holds the folder, so it does not wait for that. */
-    public Scheduler(Executor loop, boolean waitsForRoom) {
-        this.waitsForRoom = waitsForRoom;
+    /** Under {@code --state} nobody makes room or gives new keys while the command holds the folder, so it waits for neither. */
+    public Scheduler(Executor loop, boolean onCluster) {
+        this.onCluster = onCluster;
         servers = new ServerLimits(() -> ticks);
-        dispatcher = new Dispatcher(loop, () -> ticks, faults, servers, this::present);
+        dispatcher = new Dispatcher(loop, () -> ticks, faults, servers, attrition, runs, this::present);
     }
 
     /** Starts no read of a database until the connections that an earlier leader may have granted have ended. */
     public void awaitEarlierConnections() {
         servers.awaitEarlierLeases();
+    }
+
+    /** Until {@link #endRun}, no outage ends the job's tasks. Without a run, as for the timer, a long one does. */
+    public RunPause beginRun(String job) {
+        RunPause run = new RunPause(job);
+        runs.put(job, run);
+        return run;
+    }
+
+    public void endRun(RunPause run) {
+        runs.remove(run.job, run);
+        dispatcher.dispatchSoon();
     }
 
     /** The future fails with {@link TaskFailedException}, or is cancelled. */
@@ -208,6 +222,7 @@ public final class Scheduler {
         List<OpenTask> ended = tasksOf(job).toList();
         ended.forEach(this::remove);
         lastMoveByJob.remove(job);
+        runs.remove(job);
         ended.forEach(task -> task.future.completeExceptionally(new CancellationException()));
     }
 
@@ -228,8 +243,10 @@ public final class Scheduler {
             activity.merge(job, more, Activity::plus);
             if (!more.equals(Activity.NONE)) {
                 lastMoveByJob.put(job, ticks);
+                resume(job);
             }
         });
+        boolean hadLeft = worker.hasLeft();
         worker.hear(poll, ticks);
         worker.fleet = workers.size();
         worker.reply = new CompletableFuture<>();
@@ -238,6 +255,9 @@ public final class Scheduler {
         worker.revoked.retainAll(running);
         for (OpenTask task : List.copyOf(worker.leases)) {
             if (!running.contains(task.id())) {
+                if (worker.isLeaving()) {
+                    task.losses.holderHasGone();
+                }
                 requeue(task, worker);
             }
         }
@@ -253,9 +273,11 @@ public final class Scheduler {
             }
         }
         worker.reserved &= worker.leases.stream().anyMatch(OpenTask::runsAlone);
-        if (worker.hasLeft()) {
-            LOG.info("Worker {} has left, and handed back its tasks", poll.name());
-            dispatcher.forget(worker);
+        if (worker.isLeaving()) {
+            if (worker.hasLeft() && !hadLeft) {
+                LOG.info("Worker {} has left, and handed back its tasks", poll.name());
+                dispatcher.forget(worker);
+            }
             dropQuestions(worker);
             dispatcher.answer(worker);
             dispatcher.dispatchSoon();
@@ -280,6 +302,13 @@ public final class Scheduler {
         if (worker != null && task.addressee == null && faults.isExcluded(worker, task.job())) {
             return true;
         }
+        if (report.result() instanceof ScanResult.Checkpoint checkpoint) {
+            // Its worker keeps the lease, and goes on from there.
+            if (worker != null && task.holders.contains(worker) && task.losses.save(checkpoint)) {
+                task.choice.addAuthor(workerId);
+            }
+            return true;
+        }
         task.reporter = worker;
         if (report.result() instanceof Result.Trouble trouble) {
             // Trouble may be a woken worker's own, or long past, so only a holder's counts.
@@ -299,6 +328,9 @@ public final class Scheduler {
             worker.finished++;
         }
         stalls.succeeded(task);
+        if (task.addressee == null) {
+            resume(task.job());
+        }
         dispatcher.time(task, workerId);
         servers.answered(task);
         remove(task);
@@ -308,6 +340,13 @@ public final class Scheduler {
         }
         task.future.complete(report.result());
         return true;
+    }
+
+    private void resume(String job) {
+        RunPause run = runs.get(job);
+        if (run != null && run.moved()) {
+            dispatcher.dispatchSoon();
+        }
     }
 
     /** Another worker has done the task, so the fault was this one's own. */
@@ -341,12 +380,13 @@ public final class Scheduler {
     public void reading(String taskId, String path) {
         OpenTask task = tasks.get(taskId);
         if (task != null) {
-            task.file = path;
+            task.losses.reading(path);
         }
     }
 
     public void tick() {
         ticks++;
+        attrition.tick(workers.size());
         for (KnownWorker worker : List.copyOf(workers.values())) {
             if (ticks - worker.heardAt > LEASE_TICKS) {
                 workers.remove(worker.poll.worker());
@@ -355,6 +395,7 @@ public final class Scheduler {
                 slots -= worker.poll.slots();
                 if (!worker.hasLeft()) {
                     LOG.info("Worker {} is lost, with {} tasks", worker.poll.name(), worker.leases.size());
+                    attrition.workerLost();
                 }
                 dropQuestions(worker);
                 List.copyOf(worker.leases).forEach(task -> lose(task, worker, "it has stopped several workers"));
@@ -375,7 +416,7 @@ public final class Scheduler {
             present().forEach(this::noteHungMounts);
             stalls.overdue(ticks).forEach(this::giveUpIfHopeless);
         }
-        if (faults.expire(ticks)) {
+        if (faults.expire(ticks) || runs.values().stream().anyMatch(run -> run.isProbeDue(ticks))) {
             dispatcher.dispatchSoon();
         }
         dispatcher.admitToServers();
@@ -434,7 +475,7 @@ public final class Scheduler {
 
     /** A worker that has left is remembered for one lease more, so that a late poll of it gets no task. */
     private Stream<KnownWorker> present() {
-        return workers.values().stream().filter(worker -> !worker.hasLeft());
+        return workers.values().stream().filter(worker -> !worker.isLeaving());
     }
 
     private Stream<OpenTask> tasksOf(String job) {
@@ -541,7 +582,7 @@ public final class Scheduler {
         switch (trouble) {
             case Result.Stalled stall -> stalled(task, worker, stall);
             case Result.Crashed crash -> {
-                task.file = crash.file();
+                task.losses.crashed(crash.file());
                 lose(task, worker, crash.cause());
             }
             case Result.Refused refused
@@ -594,21 +635,27 @@ public final class Scheduler {
             requeue(task, worker);
             return;
         }
-        if (!waitsForRoom && Stalls.lacksRoom(stall) && ++task.refusedWrites > REFUSED_WRITES_TO_GIVE_UP) {
+        if (!onCluster && Stalls.lacksRoom(stall) && ++task.refusedWrites > REFUSED_WRITES_TO_GIVE_UP) {
             fail(task, Result.Refused.of(new Refusal(Code.WORK_STORE, stall.cause())));
             return;
         }
+        RunPause run = runs.get(task.job());
+        boolean waits = run != null && run.waitsOut(stall) && (onCluster || workerFault == null);
         if (workerFault != null) {
             faults.setAside(worker, task.job(), stall.cause(), ticks);
             // A full disk is waited out, like a full work store.
-            if (workerFault != Code.WORK_STORE && faults.affectsAll(task.job()) && knowsAllWorkers()) {
+            if (!waits && workerFault != Code.WORK_STORE && faults.affectsAll(task.job()) && knowsAllWorkers()) {
                 fail(task, Result.Refused.of(new Refusal(workerFault, stall.cause())));
                 return;
             }
         }
+        boolean alone = !hasWorkerBesides(task.job(), Set.of(worker.poll.worker()));
         // A worker that cannot answer its question holds up no job that has others.
-        if (task.addressee == null || !hasWorkerBesides(task.job(), Set.of(worker.poll.worker()))) {
+        if (task.addressee == null || alone) {
             stalls.count(task, stall, idleTicks(task), ticks);
+            if (run != null && waits) {
+                run.failed(worker.poll.worker(), alone, stall.cause(), ticks);
+            }
         }
         postpone(task, worker, stall);
     }
@@ -618,6 +665,9 @@ public final class Scheduler {
     }
 
     private void giveUpIfHopeless(String job) {
+        if (runs.containsKey(job)) {
+            return;
+        }
         stalls.reasonToGiveUp(tasksOf(job).toList(), lastMoveByJob.getOrDefault(job, 0L), ticks)
                 .ifPresent(refusal -> refuse(job, refusal));
     }
@@ -640,13 +690,14 @@ public final class Scheduler {
     }
 
     private void lose(OpenTask task, KnownWorker worker, String cause) {
-        if (++task.losses < LOSSES_TO_REFUSE) {
+        // A worker may have lived until its next poll was due.
+        task.losses.add(Math.max(0, worker.heardAt - task.since) + TICKS_PER_SECOND, attrition);
+        if (!task.losses.areHopeless()) {
             requeue(task, worker);
             return;
         }
-        String what = task.file != null
-                ? task.file
-                : "the task " + task.traits.kind().type().getSimpleName();
+        String what = Objects.requireNonNullElse(
+                task.losses.culprit(), "the task " + task.traits.kind().type().getSimpleName());
         fail(task, Result.Refused.of(new Refusal(Code.FILE_STOPS_WORKERS, what + ": cannot be worked on: " + cause)));
     }
 

@@ -17,7 +17,7 @@ import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.task.Result;
 
-/** Remembers why tasks had to wait, and tells when a check or a whole job has waited long enough. Times are ticks. */
+/** Remembers why tasks had to wait, and tells when a check, or a job that has no run, has waited long enough. Times are ticks. */
 final class Stalls {
     private static final int LONGEST_SECONDS = 600;
     private static final int LEAST_SHOWN_TICKS = 3 * TICKS_PER_SECOND;

@@ -37,6 +37,12 @@ final class StragglerDetector {
                 Usual::then);
     }
 
+    /** How long a task is likely to take, or 0 if none of its kind has ended yet. */
+    double usualTicks(OpenTask task) {
+        Usual usual = byKind.get(task.traits.kind());
+        return usual == null ? 0 : usual.ticksFor(task);
+    }
+
     /** Tells those of the {@code open} tasks that have been on lease far longer than others of their kind. */
     Predicate<OpenTask> slow(Collection<OpenTask> open, long now) {
         Map<TaskTraits.Kind, Set<KnownWorker>> runningUnknown = new HashMap<>();

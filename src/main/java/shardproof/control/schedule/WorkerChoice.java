@@ -1,5 +1,6 @@
 package shardproof.control.schedule;
 
+import java.util.TreeSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -17,7 +18,7 @@ public final class WorkerChoice {
     private final @Nullable Map<String, KnownWorker> holders;
 
     private @Nullable Finisher finisher;
-    private @Nullable String finisherId;
+    private final Set<String> authors = new TreeSet<>();
 
     /** The worker whose result counted, and how long the task was open. */
     public static final class Finisher {
@@ -47,7 +48,7 @@ public final class WorkerChoice {
         this.holders = holders;
     }
 
-    /** It tells only the {@link #finisherId}. */
+    /** It tells only the {@link #authors}. */
     public static WorkerChoice any() {
         return new WorkerChoice(Set.of(), null, null);
     }
@@ -66,9 +67,13 @@ public final class WorkerChoice {
         return Objects.requireNonNull(finisher);
     }
 
-    /** Null until the task has ended, or if it was open already under another choice. */
-    public @Nullable String finisherId() {
-        return finisherId;
+    /** Whose work is in the result: its finisher, and those who made its checkpoints. None if the task was open already under another choice. */
+    public Set<String> authors() {
+        return Set.copyOf(authors);
+    }
+
+    void addAuthor(String workerId) {
+        authors.add(workerId);
     }
 
     /** A worker that restarts may get a new name, as a pod does, so two count only if they have run at the same time. */
@@ -85,7 +90,7 @@ public final class WorkerChoice {
 
     /** Returns whether this worker's result counts. */
     boolean finish(String workerId, long ticksTaken) {
-        finisherId = workerId;
+        addAuthor(workerId);
         if (holders == null) {
             return true;
         }

@@ -48,7 +48,7 @@ public final class Disputes {
     private final Session session;
 
     /** By its summary, who has made each scan, unless it has inherited the work of others. */
-    private final Map<Ref, String> scannedBy = new HashMap<>();
+    private final Map<Ref, Set<String>> scannedBy = new HashMap<>();
 
     /** The shards of which a second read has found rows in each of the archive's chunks. */
     private final Map<Chunk, BitSet> drilled = new HashMap<>();
@@ -59,8 +59,8 @@ public final class Disputes {
     private final Map<Integer, Integer> countByShard = new HashMap<>();
     private final BitSet raised = new BitSet();
 
-    /** The worker is null if this leader does not know it. */
-    private record Vote(@Nullable String worker, long checksum) {}
+    /** It has no workers if this leader does not know them, and several if they have taken turns. */
+    private record Vote(Set<String> workers, long checksum) {}
 
     Disputes(Session session) {
         this.session = session;
@@ -113,7 +113,7 @@ public final class Disputes {
                 if (isInDoubt(kept, wholeArchive)) {
                     ids.add(id);
                     if (kept.result() instanceof ScanResult.Scanned scan && session.scans.isCurrent(id, scan)) {
-                        disputed.put(scan.chunk(), new Vote(scannedBy.get(scan.summary()), scan.checksum()));
+                        disputed.put(scan.chunk(), new Vote(scannedBy.getOrDefault(scan.summary(), Set.of()), scan.checksum()));
                     }
                 }
             });
@@ -140,8 +140,7 @@ public final class Disputes {
     /** A worker with a lasting fault would bear out its own scan, and have sound rows listed as altered or lost. */
     WorkerChoice secondReader(List<Task.Stored> scans) {
         Set<String> first = scans.stream()
-                .map(scan -> scannedBy.get(scan.summary()))
-                .filter(Objects::nonNull)
+                .flatMap(scan -> scannedBy.getOrDefault(scan.summary(), Set.of()).stream())
                 .collect(Collectors.toSet());
         return !first.isEmpty() && session.scheduler.hasWorkerBesides(session.job.name(), first)
                 ? WorkerChoice.avoiding(first)
@@ -176,9 +175,9 @@ public final class Disputes {
         WorkerChoice choice = votes.isEmpty() ? WorkerChoice.any() : WorkerChoice.avoiding(voters(votes));
         return run.apply(choice).thenApply(result -> {
             if (result instanceof ScanResult.Scanned scan) {
-                String worker = task.base() == null ? choice.finisherId() : null;
-                votes.add(new Vote(worker, scan.checksum()));
-                scannedBy.compute(scan.summary(), (_, _) -> worker);
+                Set<String> workers = task.base() == null ? choice.authors() : Set.of();
+                votes.add(new Vote(workers, scan.checksum()));
+                scannedBy.put(scan.summary(), workers);
             }
             return result;
         });
@@ -190,12 +189,13 @@ public final class Disputes {
             List<Vote> others = votes.stream()
                     .filter(other -> other.checksum() != vote.checksum())
                     .toList();
-            if (vote.worker() != null
+            if (vote.workers().size() == 1
+                    && others.size() > 1
                     && voters(others).size() > 1
                     && others.getFirst().checksum() == others.getLast().checksum()) {
                 session.scheduler.outvote(
                         session.job.name(),
-                        vote.worker(),
+                        vote.workers().iterator().next(),
                         "two other scans contradict its scan of the files from "
                                 + chunk.span().first());
             }
@@ -203,6 +203,6 @@ public final class Disputes {
     }
 
     private static Set<String> voters(List<Vote> votes) {
-        return votes.stream().map(Vote::worker).filter(Objects::nonNull).collect(Collectors.toSet());
+        return votes.stream().flatMap(vote -> vote.workers().stream()).collect(Collectors.toSet());
     }
 }

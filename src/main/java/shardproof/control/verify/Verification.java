@@ -1,5 +1,6 @@
 package shardproof.control.verify;
 
+import shardproof.control.schedule.RunPause;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -71,6 +72,7 @@ public final class Verification {
 
     private final long lastRun;
     private final RunHooks hooks;
+    private final RunPause pause;
 
     private final Collection<Run> runs;
     private final String caller;
@@ -108,6 +110,7 @@ public final class Verification {
         lastRun = waiting.lastKey();
         runs = waiting.values();
         this.hooks = hooks;
+        pause = session.scheduler.beginRun(session.job.name());
 
         caller = callersOf(runs);
         afresh = runs.stream().anyMatch(Run::afresh);
@@ -121,6 +124,9 @@ public final class Verification {
     public CompletableFuture<Void> run(boolean mayRepeat) {
         Housekeeping tidying = housekeeping.get();
         hooks.begin(caller);
+        if (session.resumes(lastRun) && !session.ledger.chunks(session.job.name()).isEmpty()) {
+            pause.storesHaveWorked();
+        }
         return Futures.done()
                 .thenRun(() -> session.places.begin(runs))
                 .thenCompose(begun -> surveyTables())
@@ -141,7 +147,8 @@ public final class Verification {
                 .exceptionallyCompose(this::giveUp)
                 .thenCompose(done -> refuseUnreadTables())
                 .thenCompose(done -> hooks.recordAudits(note))
-                .thenCompose(done -> finish(mayRepeat));
+                .thenCompose(done -> finish(mayRepeat))
+                .whenComplete((_, _) -> session.scheduler.endRun(pause));
     }
 
     /** An act or a restore may have voided a verdict since the last round, and may do so until the log has the runs' end. */
@@ -243,6 +250,7 @@ public final class Verification {
                 .thenCompose(listed -> {
                     ListingSnapshot listing = listed.listing();
                     lastListing = listing;
+                    pause.storesHaveWorked();
                     List<Integer> shards = open(listing.state());
                     Round round = new Round(session, detector, listing, meter, caller, afresh, hooks);
                     return housekeeping

@@ -64,14 +64,9 @@ final class CircuitBreaker {
         }
     }
 
-    /** What every operation fails with during an outage. One that does not end may be this machine's alone. */
+    /** What every operation fails with during an outage. */
     IOException failure(Outage found) {
-        String message = bucket + ": the store is down: " + found.cause();
-        Duration limit = policy.longestOutage();
-        return found.hasLasted(limit)
-                ? new WorkerFaultException(
-                        Code.STORE_UNAVAILABLE, message + " (gave up after " + limit.toSeconds() + " s)")
-                : new StoreDownException(message);
+        return new StoreDownException(bucket + ": the store is down: " + found.cause());
     }
 
     private void probe() throws InterruptedIOException {

@@ -31,7 +31,7 @@ public record RetryPolicy(int attempts, Duration firstPause, Duration stall) {
         return firstPause.multipliedBy(8);
     }
 
-    /** The longest wait for a store that is down, or for one page of a listing. */
+    /** The longest wait for one throttled request, or for one page of a listing. */
     Duration longestOutage() {
         return stall.multipliedBy(40);
     }

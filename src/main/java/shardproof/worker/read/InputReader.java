@@ -1,5 +1,6 @@
 package shardproof.worker.read;
 
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 import static shardproof.reconcile.BlockChecksums.BLOCK_BYTES;
 
@@ -337,17 +338,23 @@ public final class InputReader {
      */
     public <T> void forEachConfirmed(List<T> items, Function<T, StoredFile> files, Witness witness, Visitor<T> visitor)
             throws IOException {
-        forEach(items, files, true, witness, visitor);
+        forEach(items, files, true, () -> false, witness, visitor);
+    }
+
+    /** The same, but once the worker is leaving, it hands over only the items whose fetch has begun. */
+    public <T> void forEachConfirmedWhileStaying(
+            List<T> items, Function<T, StoredFile> files, Witness witness, Visitor<T> visitor) throws IOException {
+        forEach(items, files, true, context.isLeaving, witness, visitor);
     }
 
     /** The same after one read, for a caller that holds the bytes to the checksums of a scan. */
     public <T> void forEach(List<T> items, Function<T, StoredFile> files, Witness witness, Visitor<T> visitor)
             throws IOException {
-        forEach(items, files, false, witness, visitor);
+        forEach(items, files, false, () -> false, witness, visitor);
     }
 
     private <T> void forEach(
-            List<T> items, Function<T, StoredFile> files, boolean confirmed, Witness witness, Visitor<T> visitor)
+            List<T> items, Function<T, StoredFile> files, boolean confirmed, BooleanSupplier stopped, Witness witness, Visitor<T> visitor)
             throws IOException {
         if (items.isEmpty()) {
             return;
@@ -369,15 +376,20 @@ public final class InputReader {
                     items,
                     item -> files.apply(item).size(),
                     item -> {
+                        if (stopped.getAsBoolean()) {
+                            return Optional.<Fetched>empty();
+                        }
                         if (careful) {
                             begin(files.apply(item));
                         }
-                        return fetch(files.apply(item), confirmed, witness, buffers);
+                        return Optional.of(fetch(files.apply(item), confirmed, witness, buffers));
                     },
-                    (_, fetched) -> Optional.ofNullable(fetched.finding).ifPresent(witness::tell),
-                    (item, fetched) -> {
-                        try (fetched) {
-
+                    (_, begun) -> begun.map(fetched -> fetched.finding).ifPresent(witness::tell),
+                    (item, begun) -> {
+                        if (begun.isEmpty()) {
+                            return;
+                        }
+                        try (Fetched fetched = begun.get()) {
                             if (!careful) {
                                 begin(fetched.file());
                             }

@@ -1,5 +1,6 @@
 package shardproof.worker.runtime;
 
+import java.util.function.BooleanSupplier;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.cache.Cache;
@@ -80,6 +81,9 @@ public final class TaskContext {
     /** Is told of a bad file at once, while the task that met it goes on. */
     public volatile Optional<FindingOutbox> findings = Optional.empty();
 
+    /** Whether the worker is about to stop, so that a scan should fetch no more files, and make a checkpoint. */
+    public volatile BooleanSupplier isLeaving = () -> false;
+
     private final Input<?> folders;
     private final Input<?> archive;
     private final Reply.Context context;
@@ -159,6 +163,7 @@ public final class TaskContext {
         listingDigest = whole.listingDigest;
         fileFingerprints = whole.fileFingerprints;
         findings = whole.findings;
+        isLeaving = whole.isLeaving;
         helpers = whole.helpers;
         capacity = shares * whole.capacity;
         budgetBytes = Math.max(LEAST_BUDGET_BYTES, whole.budgetBytes / shares);

@@ -1,5 +1,10 @@
 package shardproof.worker.scan;
 
+import shardproof.task.ExtentStamp;
+import java.util.concurrent.CancellationException;
+import com.google.common.collect.Lists;
+import shardproof.common.Json;
+import shardproof.task.Assignment;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -41,7 +46,8 @@ import shardproof.workstore.Scratch;
 
 /**
  * The first read of a chunk. It inherits what an earlier scan knows of files that are unchanged, has {@link FileScans}
- * read the others, and stores the sum of both.
+ * read the others, and stores the sum of both. If it stops short of the chunk's end, that sum is a checkpoint, from which
+ * the scan's next part inherits in the same way.
  */
 public final class ChunkScan {
     /** A scan that has taken in a bad read starts over, this many times in all. */
@@ -57,6 +63,7 @@ public final class ChunkScan {
     private final Summary summary;
     private final KeyIndex index;
     private final SkippedFiles skipped;
+    private boolean resumed;
 
     private record StoredSummary(Ref ref, long checksum) {}
 
@@ -75,14 +82,14 @@ public final class ChunkScan {
         }
     }
 
-    static ScanResult.ScanOutcome run(TaskContext context, TaskStores stores, InputReader reader, ScanTask.Scan task)
+    static ScanResult run(TaskContext context, TaskStores stores, InputReader reader, ScanTask.Scan task, Assignment.Parts parts)
             throws IOException {
         List<Split> splits = FileLists.splits(stores.scratch(), task.files());
         ScanFindings findings = new ScanFindings(context, stores, task);
         for (int attempt = 1; ; attempt++) {
             try (SpillDirectory own = context.newOwnDisk();
                     Draft runs = context.newDraft(stores.scratch())) {
-                return new ChunkScan(context, stores, task, own, runs).run(reader, splits, findings);
+                return new ChunkScan(context, stores, task, own, runs).run(reader, splits, findings, parts);
             } catch (FileScans.BadRead bad) {
                 if (attempt == ATTEMPTS) {
                     findings.tell(bad.refusal);
@@ -92,20 +99,57 @@ public final class ChunkScan {
         }
     }
 
-    private ScanResult.ScanOutcome run(InputReader reader, List<Split> splits, ScanFindings findings)
+    private ScanResult run(InputReader reader, List<Split> splits, ScanFindings findings, Assignment.Parts parts)
             throws IOException {
         Set<StoredFile> listed = splits.stream().map(Split::identity).collect(Collectors.toSet());
-        Map<StoredFile, ScannedFile> inherited = task.base() == null ? Map.of() : inherit(task.base(), listed);
+        ScanResult.Checkpoint from =
+                parts.from() != null && parts.from().task().equals(Json.sha256(task)) ? parts.from() : null;
+        Map<StoredFile, ScannedFile> inherited =
+                from != null ? resume(from.scan(), findings) : task.base() != null ? inherit(task.base(), listed) : Map.of();
         skipped.findAmong(Sets.difference(listed, inherited.keySet()), context);
         ScanFaults faults = new ScanFaults(findings);
         TenantDigests tenants = task.tallies() && inherited.isEmpty() ? new TenantDigests(context.job) : null;
-        List<ScannedFile> all =
-                new FileScans(context, reader, summary, index, tenants, faults).scan(splits, inherited, skipped);
+        int begun = from == null ? 0 : from.files();
+        FileScans.Reached reached = new FileScans(context, reader, summary, index, tenants, faults)
+                .scan(splits, inherited, skipped, begun, parts.count());
         faults.requireAllRead();
-        return faults.outcome(store(all, faults.findings.otherContent(), tenants));
+        if (reached.known().size() == splits.size()) {
+            return faults.outcome(store(reached.known(), faults.findings.otherContent(), tenants));
+        }
+        if (reader.filesRead() == 0 && context.isLeaving.getAsBoolean()) {
+            throw new CancellationException("this worker is leaving");
+        }
+        return checkpoint(reached);
     }
 
-    /** Takes over the sound files that are unchanged, if the others can be taken out of the summary. */
+    private ScanResult.Checkpoint checkpoint(FileScans.Reached reached) throws IOException {
+        List<FileEntry> entries = Lists.transform(reached.known(), ScannedFile::entry);
+        String page = stores.scratch().putWhole(FileEntry.page(entries)).sha256();
+        Ref stored = storeSummary(reached.known()).ref();
+        return new ScanResult.Checkpoint(
+                Json.sha256(task), new Task.Stored(page, stored, index.finish(), null), reached.files());
+    }
+
+    /** A checkpoint holds no fault. Its faulty files are read again, with the scan's last part. */
+    private Map<StoredFile, ScannedFile> resume(Task.Stored checkpoint, ScanFindings findings) throws IOException {
+        Scratch.Index stored = stores.scratch().open(checkpoint.summary());
+        List<ScannedFile> files = ScannedFile.of(
+                FileEntry.parsePage(stores.scratch().readWhole(checkpoint.page())), FileRecord.read(stored));
+        List<ScannedFile> sound = files.stream().filter(file -> file.record().sound()).toList();
+        for (ScannedFile file : sound) {
+            if (file.entry().sha256() != null) {
+                findings.read(file.entry().file(), file.entry().sha256());
+            }
+        }
+        resumed = true;
+        List<FileRecord> faulty = files.stream()
+                .map(ScannedFile::record)
+                .filter(record -> !record.sound())
+                .toList();
+        return takeOver(stored, checkpoint.index(), sound, faulty);
+    }
+
+    /** Takes over the sound files that are unchanged. */
     private Map<StoredFile, ScannedFile> inherit(Task.Stored base, Set<StoredFile> listed) throws IOException {
         Scratch.Index stored = stores.scratch().open(base.summary());
         List<ScannedFile> kept = new ArrayList<>();
@@ -117,13 +161,19 @@ public final class ChunkScan {
                 removed.add(file.record());
             }
         }
+        return takeOver(stored, base.index(), kept, removed);
+    }
+
+    /** Takes over nothing unless the {@code removed} files can be taken out of the summary. */
+    private Map<StoredFile, ScannedFile> takeOver(
+            Scratch.Index stored, List<Ref> runs, List<ScannedFile> kept, List<FileRecord> removed) throws IOException {
         List<FileRecord> records = kept.stream().map(ScannedFile::record).toList();
         if (!Summary.canInherit(stored, records, removed)) {
             return Map.of();
         }
         summary.inherit(stored, records, removed);
         index.inherit(
-                base.index(),
+                runs,
                 records.stream().map(FileRecord::serial).collect(Collectors.toSet()),
                 removed.stream()
                         .filter(file -> !file.shards().isEmpty())
@@ -170,9 +220,15 @@ public final class ChunkScan {
                 tenants == null ? null : tenants.store(stores.scratch()),
                 leftOut.stream().mapToLong(LeftOutRows::nullRows).sum(),
                 unmapped == 0 ? null : new ScanResult.UnmappedRows(unmapped, requireNonNull(context.job.mapSha256())),
-                skipped.stamp(),
+                stamp(),
                 stored.checksum(),
                 ScanFaults.warnings(all));
+    }
+
+    /** The files of a checkpoint were read for this very scan, so they may contradict another job's. */
+    private @Nullable ExtentStamp stamp() {
+        ExtentStamp stamp = skipped.stamp();
+        return resumed && stamp != null ? stamp.after(stamp.doubts() != null, true) : stamp;
     }
 
     /** Goes by the range's own count of the rows that it has tested. */

@@ -1,5 +1,10 @@
 package shardproof.worker.scan;
 
+import java.util.Set;
+import java.util.Objects;
+import java.util.NavigableMap;
+import java.util.Arrays;
+import java.util.ArrayList;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +53,12 @@ final class FileScans {
         }
     }
 
+    /**
+     * @param known what is known of the files, in order; it lacks some if the scan has stopped short
+     * @param files how many of the first files have had their turn
+     */
+    record Reached(List<ScannedFile> known, int files) {}
+
     FileScans(
             TaskContext context,
             InputReader reader,
@@ -63,15 +74,19 @@ final class FileScans {
         this.faults = faults;
     }
 
-    /** Returns what is known of each file, in order. Those that are inherited or skipped are not read. */
-    List<ScannedFile> scan(List<Split> splits, Map<StoredFile, ScannedFile> inherited, SkippedFiles skipped)
+    /**
+     * Reads one of so many {@code parts} of the chunk, from the file number {@code begun} on. The last part also does all
+     * that the others have left out. Files that are inherited or skipped are not read.
+     */
+    Reached scan(List<Split> splits, Map<StoredFile, ScannedFile> inherited, SkippedFiles skipped, int begun, int parts)
             throws IOException {
         nextSerial = inherited.values().stream()
                 .mapToInt(file -> file.record().serial() + 1)
                 .max()
                 .orElse(0);
         ScannedFile[] done = new ScannedFile[splits.size()];
-        Map<Integer, FileRole.Data> toRead = new TreeMap<>();
+        NavigableMap<Integer, FileRole.Data> toRead = new TreeMap<>();
+        List<Integer> unread = new ArrayList<>();
         Map<Integer, FileRole> toExamine = new TreeMap<>();
         for (int number = 0; number < splits.size(); number++) {
             Split split = splits.get(number);
@@ -87,13 +102,16 @@ final class FileScans {
                 if (done[number] == null) {
                     toRead.put(number, data);
                 } else {
+                    unread.add(number);
                     nextSerial++;
                 }
             } else {
                 toExamine.put(number, role);
             }
         }
-        if (!toExamine.isEmpty()) {
+        int end = endOfPart(splits, toRead.tailMap(begun).keySet(), parts);
+        boolean last = end == splits.size();
+        if (last && !toExamine.isEmpty()) {
             ReadAhead.forPath(splits.getFirst().file().path())
                     .within(context.budgetBytes / 2)
                     .forEach(
@@ -105,15 +123,36 @@ final class FileScans {
                                     done[each.getKey()] = withoutRows(splits.get(each.getKey()), fault.orElse(null)));
         }
         try (FileParser parser = new FileParser(context, null)) {
-            reader.forEachConfirmed(
-                    List.copyOf(toRead.entrySet()),
+            reader.forEachConfirmedWhileStaying(
+                    List.copyOf((last ? toRead : toRead.subMap(begun, end)).entrySet()),
                     each -> splits.get(each.getKey()).file(),
                     faults.findings,
                     (each, fetched) -> done[each.getKey()] = fetched.failure() != null
                             ? withoutRows(splits.get(each.getKey()), fetched.failure())
                             : read(splits.get(each.getKey()), fetched, each.getValue(), parser));
         }
-        return List.of(done);
+        if (Arrays.asList(done).contains(null)) {
+            // The scan's result vouches for the terms on which files were skipped, so only its last part skips any.
+            unread.forEach(number -> done[number] = null);
+        }
+        return new Reached(
+                Arrays.stream(done).filter(Objects::nonNull).toList(),
+                toRead.tailMap(begun).keySet().stream()
+                        .filter(number -> done[number] == null)
+                        .findFirst()
+                        .orElse(splits.size()));
+    }
+
+    /** The number of the first file of the next part, or that of all files. A part has at least one. */
+    private static int endOfPart(List<Split> splits, Set<Integer> ahead, int parts) {
+        long bytesLeft = splits.stream().mapToLong(split -> split.file().size()).sum() / parts;
+        for (int number : ahead) {
+            if (bytesLeft < 0) {
+                return number;
+            }
+            bytesLeft -= splits.get(number).file().size();
+        }
+        return splits.size();
     }
 
     /** The fault of a file that is not to be parsed, if it has one. */

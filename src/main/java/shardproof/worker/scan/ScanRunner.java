@@ -1,5 +1,6 @@
 package shardproof.worker.scan;
 
+import shardproof.task.Assignment;
 import java.io.IOException;
 import shardproof.task.Result;
 import shardproof.task.ScanTask;
@@ -11,11 +12,11 @@ import shardproof.worker.runtime.TaskStores;
 public final class ScanRunner {
     private ScanRunner() {}
 
-    public static Result run(ScanTask<?> any, TaskContext context, TaskStores stores, InputReader reader)
+    public static Result run(ScanTask<?> any, Assignment.Parts parts, TaskContext context, TaskStores stores, InputReader reader)
             throws IOException {
         SecondRead secondRead = new SecondRead(context, stores, reader);
         return switch (any) {
-            case ScanTask.Scan task -> ChunkScan.run(context, stores, reader, task);
+            case ScanTask.Scan task -> ChunkScan.run(context, stores, reader, task, parts);
             case ScanTask.Reread task -> secondRead.reread(task);
         };
     }

@@ -1,5 +1,6 @@
 package shardproof.cli.client;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,13 +47,32 @@ class RunWatcherTest {
     }
 
     @Test
-    void givesUpOnAClusterThatStaysAway() {
-        assertThatThrownBy(() -> follow(false, Duration.ZERO, election)).isSameAs(election);
+    void givesUpOnAClusterThatStaysAwayOnlyAtTheTimeout() {
+        assertThatThrownBy(() -> follow(false, Duration.ZERO, election))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContainingAll("--timeout", "no leader");
+    }
+
+    @Test
+    void theTimeoutNamesWhatTheRunWaitsFor() {
+        var stalled = new Progress("scanning", 1, 2, 1, 2, 1, 1, 1, Activity.NONE, null, "the store is down");
+
+        assertThatThrownBy(() -> follow(false, Duration.ZERO, status(6, stalled)))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContainingAll("--timeout", "the store is down");
+    }
+
+    @Test
+    void aLedgerInThisProcessIsNotWaitedFor() {
+        var service = new Connection(answering(new ArrayDeque<>(List.of(election))), () -> {});
+        try (var display = new ProgressDisplay(new PrintWriter(err), false)) {
+            assertThatThrownBy(() -> RunWatcher.follow(service, "job", 7, display)).isSameAs(election);
+        }
     }
 
     @Test
     void onATerminalItRedrawsOneLineAndThenClearsIt() throws InterruptedException {
-        follow(true, Duration.ZERO, status(6, SCANNING), status(6, SCANNING), status(8, null));
+        follow(true, Duration.ofMinutes(1), status(6, SCANNING), status(6, SCANNING), status(8, null));
         assertThat(err.toString())
                 .contains("███░░░░░░░░░  25% scanning")
                 .doesNotContain("\n")
@@ -87,7 +107,8 @@ class RunWatcherTest {
     private void follow(boolean terminal, Duration patience, Object... replies) throws InterruptedException {
         Queue<Object> script = new ArrayDeque<>(List.of(replies));
         try (var display = new ProgressDisplay(new PrintWriter(err, true), terminal)) {
-            RunWatcher.follow(answering(script), "job", 7, display, patience);
+            var cluster = new Connection(answering(script), () -> {}, true, _ -> {}, Instant.now().plus(patience));
+            RunWatcher.follow(cluster, "job", 7, display);
         }
         assertThat(script).isEmpty();
     }

@@ -1,5 +1,6 @@
 package shardproof.store.s3;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -164,16 +165,21 @@ class OutageTest {
     }
 
     @Test
-    void aStoreThatStaysDownEndsTheRunWithoutAVerdict() throws IOException {
+    void aStoreThatStaysDownLeavesTheRunWaitingWithoutAVerdict() throws IOException {
         failFromFirstDownload(Answer.error(503, "ServiceUnavailable"));
         try (LocalService service = open(IMPATIENT)) {
             start(service);
-            JobStatus status = finish(service);
+            Instant pastEveryLimit = Instant.now().plus(IMPATIENT.longestOutage().multipliedBy(2));
+            JobStatus status = await(service, now -> now.finishedRun() > 0 || Instant.now().isAfter(pastEveryLimit));
 
-            assertThat(status.shards())
+            assertThat(status.shards()).extracting(ShardStatus::verdict).containsOnly(Verdict.PENDING);
+            assertThat(stall(status)).contains("the store is down: S3 answered 503");
+
+            proxy.apply(Rule.PASS);
+
+            assertThat(finish(service).shards())
                     .extracting(ShardStatus::verdict)
-                    .doesNotContain(Verdict.VERIFIED, Verdict.MISMATCH);
-            assertThat(status.toString()).contains("the store is down: S3 answered 503", "gave up");
+                    .containsExactly(Verdict.VERIFIED, Verdict.MISMATCH);
         }
     }
 
