@@ -66,6 +66,9 @@ final class AuditCommand extends Subcommand {
             description = "Save the audit's signed record there, as audit-ID.json.")
     private @Nullable Path folder;
 
+    @Mixin
+    private final TimeoutOption timeout = new TimeoutOption();
+
     /** The id of the first audit that this command has seen end. */
     private @Nullable String first;
 
@@ -86,7 +89,7 @@ final class AuditCommand extends Subcommand {
             throw new BadInputException("give either JOB with --state or --server, or [JOB] --bundle FILE [--key PEM]");
         }
         EvidenceFolder records = folder == null ? null : EvidenceFolder.create(folder);
-        try (Connection service = where.open()) {
+        try (Connection service = where.open().until(timeout.deadline())) {
             return auditKept(service, file, records).orElse(ExitCode.BAD_INPUT);
         }
     }
@@ -98,7 +101,7 @@ final class AuditCommand extends Subcommand {
         }
         EvidenceFolder records = folder == null ? null : EvidenceFolder.create(folder);
         NavigableSet<Integer> exitCodes = new TreeSet<>();
-        try (Connection service = where.open()) {
+        try (Connection service = where.open().until(timeout.deadline())) {
             for (String name :
                     new TreeSet<>(service.call(new Request.Overview()).jobs())) {
                 try {
@@ -155,7 +158,7 @@ final class AuditCommand extends Subcommand {
                 remark("Without --key, the bundle's signatures are tested only against the keys that it holds itself.");
             }
             try (var state = TemporaryFolder.create(_ -> {});
-                    var service = Connection.local(state.path())) {
+                    var service = Connection.local(state.path()).until(timeout.deadline())) {
                 JobFile asked = file != null ? file : new JobFile(export.job(), null);
                 bundle.lend(export, service);
                 AuditRun audit = AuditRun.complete(service, asked, chosen(asked), true, err());

@@ -12,7 +12,8 @@ final class TimeoutOption {
             names = "--timeout",
             paramLabel = "TIME",
             converter = NodeCommand.Time.class,
-            description = "Exit with 3 if the run has not ended after this long, such as 90s, 15m or 2h (default: 0, no limit).")
+            description =
+                    "Exit with 3 if the run has not ended after this long, such as 90s, 15m or 2h (default: 0, no limit).")
     private Duration limit = Duration.ZERO;
 
     Instant deadline() {

@@ -1,8 +1,7 @@
 package shardproof.worker;
 
-import static java.util.Objects.requireNonNullElse;
-import shardproof.store.ExpiredCredentialsException;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +11,7 @@ import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 import shardproof.common.Code;
+import shardproof.store.ExpiredCredentialsException;
 import shardproof.store.StoreAccessException;
 import shardproof.store.StoreDownException;
 import shardproof.task.Assignment;
@@ -27,7 +27,6 @@ import shardproof.task.Report;
 import shardproof.task.Result;
 import shardproof.task.ScanTask;
 import shardproof.task.ScratchTask;
-import shardproof.task.Task;
 import shardproof.worker.compare.CompareRunner;
 import shardproof.worker.compare.OffenderRunner;
 import shardproof.worker.custody.CustodyRunner;
@@ -100,7 +99,9 @@ public final class TaskRunner {
             throws IOException {
         return switch (assignment.task()) {
             case ListingTask<?> task -> ListingRunner.run(task, context, stores);
-            case ScanTask<?> task -> ScanRunner.run(task, requireNonNullElse(assignment.parts(), Assignment.Parts.WHOLE), context, stores, reader);
+            case ScanTask<?> task ->
+                ScanRunner.run(
+                        task, requireNonNullElse(assignment.parts(), Assignment.Parts.WHOLE), context, stores, reader);
             case CompareTask<?> task -> CompareRunner.run(task, context, stores, reader);
             case OffenderTask<?> task -> OffenderRunner.run(task, context, stores, reader);
             case ManifestTask<?> task -> ManifestRunner.run(task, context, stores);

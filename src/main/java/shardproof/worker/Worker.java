@@ -1,8 +1,7 @@
 package shardproof.worker;
 
-import shardproof.task.ScanResult;
-import com.google.common.collect.Lists;
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -38,6 +37,7 @@ import shardproof.task.Assignment;
 import shardproof.task.JobContext;
 import shardproof.task.Report;
 import shardproof.task.Result;
+import shardproof.task.ScanResult;
 import shardproof.worker.runtime.DatabaseConnections;
 import shardproof.worker.runtime.FindingOutbox;
 import shardproof.worker.runtime.Scanners;

@@ -1,7 +1,5 @@
 package shardproof.cluster;
 
-import shardproof.api.Request;
-import shardproof.api.Role;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ConcurrentHashMultiset;
@@ -21,6 +19,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import shardproof.api.Request;
+import shardproof.api.Role;
 import shardproof.cli.Result;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
@@ -76,7 +76,8 @@ class UnaidedRunTest {
         cluster.up().expect(0);
 
         verify.get().expect(0);
-        assertThat(IntStream.range(0, FILES).map(id -> fetched.count(source(id)))).containsOnly(2);
+        assertThat(IntStream.range(0, FILES).map(id -> fetched.count(source(id))))
+                .containsOnly(2);
     }
 
     @Test
@@ -97,7 +98,8 @@ class UnaidedRunTest {
 
     @Test
     void aRunAndItsClientOutlastExpiredKeysAndTheLeader() throws Exception {
-        s3.handle(request -> request.key().endsWith(".parquet") ? Answer.error(400, "ExpiredToken") : BUCKET.answer(request));
+        s3.handle(request ->
+                request.key().endsWith(".parquet") ? Answer.error(400, "ExpiredToken") : BUCKET.answer(request));
         Future<Result> patient = verify("expired");
         ClusterFile.Node leader = cluster.leader();
         TestCluster.awaitLog(leader, "The run of the job expired is paused");
@@ -124,8 +126,7 @@ class UnaidedRunTest {
     void mistypedKeysStillEndARunAtOnce() throws Exception {
         s3.handle(_ -> Answer.error(403, "InvalidAccessKeyId"));
 
-        assertThat(verify("mistyped", "--json").get().expect(3).out())
-                .contains("REFUSED", "the keys are not accepted");
+        assertThat(verify("mistyped", "--json").get().expect(3).out()).contains("REFUSED", "the keys are not accepted");
     }
 
     private record Gate(CountDownLatch reached, CountDownLatch opened) {}
@@ -152,7 +153,9 @@ class UnaidedRunTest {
     }
 
     private static void awaitEnd(ClusterFile.Node node) throws InterruptedException {
-        while (ProcessHandle.of(node.pid()).flatMap(process -> process.info().command()).isPresent()) {
+        while (ProcessHandle.of(node.pid())
+                .flatMap(process -> process.info().command())
+                .isPresent()) {
             Thread.sleep(50);
         }
     }
@@ -184,7 +187,7 @@ class UnaidedRunTest {
     }
 
     private static void put(String key, LongStream ids) {
-        var column = TestColumn.longs("id", ids.boxed().toArray(Long[]::new));
+        var column = TestColumn.longs("id", ids.boxed().toArray());
         BUCKET.objects().put(key, ServedObject.of(new TestFile(column).bytes()));
     }
 }

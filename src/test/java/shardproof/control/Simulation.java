@@ -1,8 +1,5 @@
 package shardproof.control;
 
-import shardproof.store.ExpiredCredentialsException;
-import shardproof.store.StoreDownException;
-import shardproof.store.StoreAccessException;
 import static shardproof.control.SimulationWorkStore.EVIDENCE;
 import static shardproof.control.SimulationWorkStore.SCRATCH;
 import static shardproof.control.SimulationWorkStore.WORK;
@@ -24,6 +21,9 @@ import shardproof.ledger.ListingCommand;
 import shardproof.ledger.TaskCommand;
 import shardproof.ledger.VerdictCommand;
 import shardproof.rules.Decision;
+import shardproof.store.ExpiredCredentialsException;
+import shardproof.store.StoreAccessException;
+import shardproof.store.StoreDownException;
 
 /**
  * One seed's run of the real ledger, coordinator, scheduler and tasks: a time of faults, a calm, and a last
@@ -210,8 +210,10 @@ final class Simulation {
     }
 
     private void startFaultsOfFleets() {
-        repeat("worker leaves", 2000, () -> workers.set(events.below(workers.size()), newWorker())
-                .leave());
+        repeat(
+                "worker leaves",
+                2000,
+                () -> workers.set(events.below(workers.size()), newWorker()).leave());
         perhaps("outage", 10_000, () -> during(MOST_FAULT_MILLIS / 2, down -> outage = down ? newOutage() : null));
     }
 

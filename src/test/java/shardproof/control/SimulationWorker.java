@@ -1,6 +1,7 @@
 package shardproof.control;
 
 import static java.util.Objects.requireNonNullElse;
+
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -96,7 +97,15 @@ final class SimulationWorker {
         polling = true;
         int wanted = isLeaving() ? 0 : Math.max(0, slots - executing);
         Request.Poll poll = new Request.Poll(
-                id, id, JobContext.SOFTWARE, ++sequence, isLeaving() ? 0 : slots, wanted, List.copyOf(held), Map.of(), null);
+                id,
+                id,
+                JobContext.SOFTWARE,
+                ++sequence,
+                isLeaving() ? 0 : slots,
+                wanted,
+                List.copyOf(held),
+                Map.of(),
+                null);
         controls.call(actor, id, poll, this::take, () -> pollAfter(RETRY_MILLIS));
     }
 

@@ -1,6 +1,5 @@
 package shardproof.cli.client;
 
-import java.time.Instant;
 import com.google.common.base.Strings;
 import com.google.common.base.Verify;
 import com.google.common.collect.Lists;
@@ -8,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -33,7 +33,8 @@ import shardproof.store.Stores;
  * @param told gets the reason why a request waits
  * @param deadline when the command stops waiting for a run
  */
-public record Connection(Api api, Closeable onClose, boolean remote, Consumer<String> told, Instant deadline) implements Api, AutoCloseable {
+public record Connection(Api api, Closeable onClose, boolean remote, Consumer<String> told, Instant deadline)
+        implements Api, AutoCloseable {
     private static final int MAX_REPORTS = 3;
 
     /** Of the 64 MiB that a request may have, this leaves room for the job and for JSON's escapes. */

@@ -1,12 +1,11 @@
 package shardproof.cli.client;
 
-import org.jspecify.annotations.Nullable;
-import java.time.Instant;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import shardproof.api.Api;
+import org.jspecify.annotations.Nullable;
 import shardproof.api.JobStatus;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
@@ -67,7 +66,9 @@ public final class RunWatcher {
             } else if (status.warnings() != null) {
                 display.warn(status.warnings());
             }
-            requireTime(service.deadline(), status.progress() == null ? null : status.progress().stalled());
+            requireTime(
+                    service.deadline(),
+                    status.progress() == null ? null : status.progress().stalled());
             // Polling adds at most a two-hundredth to a run's time, and slows down as the run grows longer.
             long elapsedMillis =
                     Duration.ofNanos(System.nanoTime() - startNanos).toMillis();

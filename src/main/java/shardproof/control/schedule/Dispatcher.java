@@ -1,6 +1,5 @@
 package shardproof.control.schedule;
 
-import java.util.Map;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -8,6 +7,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -102,11 +102,16 @@ final class Dispatcher {
         long now = ticks.getAsLong();
         KnownWorker first = Iterables.getFirst(task.holders, null);
         boolean byFirst = first == null || first.poll.worker().equals(finisher);
-        if (first != null && !byFirst && task.holders.size() > 1 && !task.losses.wasResumed() && 2 * (now - task.since) < task.ticksBeforeCopy) {
+        if (first != null
+                && !byFirst
+                && task.holders.size() > 1
+                && !task.losses.wasResumed()
+                && 2 * (now - task.since) < task.ticksBeforeCopy) {
             first.fallBehind(now);
         }
         if (!task.losses.wasResumed()) {
-        stragglers.finished(task, now - task.since + (byFirst && task.holders.size() > 1 ? task.ticksBeforeCopy : 0));
+            stragglers.finished(
+                    task, now - task.since + (byFirst && task.holders.size() > 1 ? task.ticksBeforeCopy : 0));
         }
     }
 
@@ -218,8 +223,10 @@ final class Dispatcher {
     }
 
     private void chooseDraining() {
-        Predicate<KnownWorker> fit =
-                worker -> !toRunAlone.isEmpty() && !worker.reserved && !worker.isLeaving() && faults.mayRun(worker, toRunAlone.getFirst());
+        Predicate<KnownWorker> fit = worker -> !toRunAlone.isEmpty()
+                && !worker.reserved
+                && !worker.isLeaving()
+                && faults.mayRun(worker, toRunAlone.getFirst());
         if (draining == null || !fit.test(draining)) {
             draining = waiting.stream()
                     .filter(fit)
@@ -231,7 +238,8 @@ final class Dispatcher {
     private boolean grantNext(KnownWorker worker, Predicate<OpenTask> wanted) {
         OpenTask task = queue.next(
                 each -> each.avoids(worker) || !each.choice.permits(worker),
-                wanted.and(first -> faults.mayRun(worker, first) && !isPaused(first) && !isLeftToOthers(worker, first)));
+                wanted.and(
+                        first -> faults.mayRun(worker, first) && !isPaused(first) && !isLeftToOthers(worker, first)));
         if (task != null) {
             queue.remove(task);
             grant(worker, task);

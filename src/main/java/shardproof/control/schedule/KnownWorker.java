@@ -105,7 +105,8 @@ final class KnownWorker {
                 reserved,
                 plain.light() && !reserved,
                 task.addressee == null ? admitted.get(plain.job()) : null,
-                plain.load(), task.losses.parts(parts)));
+                plain.load(),
+                task.losses.parts(parts)));
         grantedShares += granted.getLast().shares();
     }
 

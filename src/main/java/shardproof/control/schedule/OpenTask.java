@@ -1,6 +1,5 @@
 package shardproof.control.schedule;
 
-import shardproof.task.ScanTask;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -11,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
 import shardproof.task.Assignment;
 import shardproof.task.Result;
+import shardproof.task.ScanTask;
 
 /** A task that the {@link Scheduler} has no result for yet. */
 final class OpenTask {

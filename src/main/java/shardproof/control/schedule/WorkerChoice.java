@@ -1,10 +1,10 @@
 package shardproof.control.schedule;
 
-import java.util.TreeSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Which workers should not run one task, and afterwards which worker did. Sets of workers hold their ids. */

@@ -8,12 +8,10 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.runtime.Futures;
@@ -113,7 +111,9 @@ public final class Disputes {
                 if (isInDoubt(kept, wholeArchive)) {
                     ids.add(id);
                     if (kept.result() instanceof ScanResult.Scanned scan && session.scans.isCurrent(id, scan)) {
-                        disputed.put(scan.chunk(), new Vote(scannedBy.getOrDefault(scan.summary(), Set.of()), scan.checksum()));
+                        disputed.put(
+                                scan.chunk(),
+                                new Vote(scannedBy.getOrDefault(scan.summary(), Set.of()), scan.checksum()));
                     }
                 }
             });

@@ -1,6 +1,5 @@
 package shardproof.control.verify;
 
-import shardproof.control.schedule.RunPause;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -38,6 +37,7 @@ import shardproof.control.runtime.Precedence;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.scans.ListingSnapshot;
 import shardproof.control.scans.Meter;
+import shardproof.control.schedule.RunPause;
 import shardproof.control.tasks.ManifestInspector;
 import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
@@ -124,7 +124,8 @@ public final class Verification {
     public CompletableFuture<Void> run(boolean mayRepeat) {
         Housekeeping tidying = housekeeping.get();
         hooks.begin(caller);
-        if (session.resumes(lastRun) && !session.ledger.chunks(session.job.name()).isEmpty()) {
+        if (session.resumes(lastRun)
+                && !session.ledger.chunks(session.job.name()).isEmpty()) {
             pause.storesHaveWorked();
         }
         return Futures.done()

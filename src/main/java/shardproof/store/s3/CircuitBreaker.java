@@ -7,9 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
-import shardproof.common.Code;
 import shardproof.store.StoreDownException;
-import shardproof.store.WorkerFaultException;
 
 /** Tells a bucket that is down from a file that is bad, by a probe that involves no file, and then fails fast. */
 final class CircuitBreaker {

@@ -1,6 +1,5 @@
 package shardproof.worker.read;
 
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 import static shardproof.reconcile.BlockChecksums.BLOCK_BYTES;
 
@@ -14,6 +13,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -354,7 +354,12 @@ public final class InputReader {
     }
 
     private <T> void forEach(
-            List<T> items, Function<T, StoredFile> files, boolean confirmed, BooleanSupplier stopped, Witness witness, Visitor<T> visitor)
+            List<T> items,
+            Function<T, StoredFile> files,
+            boolean confirmed,
+            BooleanSupplier stopped,
+            Witness witness,
+            Visitor<T> visitor)
             throws IOException {
         if (items.isEmpty()) {
             return;

@@ -1,6 +1,5 @@
 package shardproof.worker.runtime;
 
-import java.util.function.BooleanSupplier;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.cache.Cache;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Reply;
 import shardproof.api.Request;

@@ -1,13 +1,9 @@
 package shardproof.worker.scan;
 
-import shardproof.task.ExtentStamp;
-import java.util.concurrent.CancellationException;
-import com.google.common.collect.Lists;
-import shardproof.common.Json;
-import shardproof.task.Assignment;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import java.io.IOException;
@@ -15,8 +11,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Json;
 import shardproof.common.Refusal;
 import shardproof.format.FileFault;
 import shardproof.input.Split;
@@ -30,6 +28,8 @@ import shardproof.reconcile.SourceIndex;
 import shardproof.reconcile.Summary;
 import shardproof.store.StoredFile;
 import shardproof.store.Stores;
+import shardproof.task.Assignment;
+import shardproof.task.ExtentStamp;
 import shardproof.task.Result;
 import shardproof.task.ScanResult;
 import shardproof.task.ScanTask;
@@ -82,7 +82,8 @@ public final class ChunkScan {
         }
     }
 
-    static ScanResult run(TaskContext context, TaskStores stores, InputReader reader, ScanTask.Scan task, Assignment.Parts parts)
+    static ScanResult run(
+            TaskContext context, TaskStores stores, InputReader reader, ScanTask.Scan task, Assignment.Parts parts)
             throws IOException {
         List<Split> splits = FileLists.splits(stores.scratch(), task.files());
         ScanFindings findings = new ScanFindings(context, stores, task);
@@ -104,8 +105,9 @@ public final class ChunkScan {
         Set<StoredFile> listed = splits.stream().map(Split::identity).collect(Collectors.toSet());
         ScanResult.Checkpoint from =
                 parts.from() != null && parts.from().task().equals(Json.sha256(task)) ? parts.from() : null;
-        Map<StoredFile, ScannedFile> inherited =
-                from != null ? resume(from.scan(), findings) : task.base() != null ? inherit(task.base(), listed) : Map.of();
+        Map<StoredFile, ScannedFile> inherited = from != null
+                ? resume(from.scan(), findings)
+                : task.base() != null ? inherit(task.base(), listed) : Map.of();
         skipped.findAmong(Sets.difference(listed, inherited.keySet()), context);
         ScanFaults faults = new ScanFaults(findings);
         TenantDigests tenants = task.tallies() && inherited.isEmpty() ? new TenantDigests(context.job) : null;
@@ -135,7 +137,8 @@ public final class ChunkScan {
         Scratch.Index stored = stores.scratch().open(checkpoint.summary());
         List<ScannedFile> files = ScannedFile.of(
                 FileEntry.parsePage(stores.scratch().readWhole(checkpoint.page())), FileRecord.read(stored));
-        List<ScannedFile> sound = files.stream().filter(file -> file.record().sound()).toList();
+        List<ScannedFile> sound =
+                files.stream().filter(file -> file.record().sound()).toList();
         for (ScannedFile file : sound) {
             if (file.entry().sha256() != null) {
                 findings.read(file.entry().file(), file.entry().sha256());

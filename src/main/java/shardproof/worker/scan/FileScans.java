@@ -1,14 +1,14 @@
 package shardproof.worker.scan;
 
-import java.util.Set;
-import java.util.Objects;
-import java.util.NavigableMap;
-import java.util.Arrays;
-import java.util.ArrayList;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;

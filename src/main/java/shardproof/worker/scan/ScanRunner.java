@@ -1,7 +1,7 @@
 package shardproof.worker.scan;
 
-import shardproof.task.Assignment;
 import java.io.IOException;
+import shardproof.task.Assignment;
 import shardproof.task.Result;
 import shardproof.task.ScanTask;
 import shardproof.worker.read.InputReader;
@@ -12,7 +12,8 @@ import shardproof.worker.runtime.TaskStores;
 public final class ScanRunner {
     private ScanRunner() {}
 
-    public static Result run(ScanTask<?> any, Assignment.Parts parts, TaskContext context, TaskStores stores, InputReader reader)
+    public static Result run(
+            ScanTask<?> any, Assignment.Parts parts, TaskContext context, TaskStores stores, InputReader reader)
             throws IOException {
         SecondRead secondRead = new SecondRead(context, stores, reader);
         return switch (any) {

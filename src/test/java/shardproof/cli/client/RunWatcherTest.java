@@ -1,12 +1,12 @@
 package shardproof.cli.client;
 
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +66,8 @@ class RunWatcherTest {
     void aLedgerInThisProcessIsNotWaitedFor() {
         var service = new Connection(answering(new ArrayDeque<>(List.of(election))), () -> {});
         try (var display = new ProgressDisplay(new PrintWriter(err), false)) {
-            assertThatThrownBy(() -> RunWatcher.follow(service, "job", 7, display)).isSameAs(election);
+            assertThatThrownBy(() -> RunWatcher.follow(service, "job", 7, display))
+                    .isSameAs(election);
         }
     }
 
@@ -107,7 +108,8 @@ class RunWatcherTest {
     private void follow(boolean terminal, Duration patience, Object... replies) throws InterruptedException {
         Queue<Object> script = new ArrayDeque<>(List.of(replies));
         try (var display = new ProgressDisplay(new PrintWriter(err, true), terminal)) {
-            var cluster = new Connection(answering(script), () -> {}, true, _ -> {}, Instant.now().plus(patience));
+            var cluster = new Connection(
+                    answering(script), () -> {}, true, _ -> {}, Instant.now().plus(patience));
             RunWatcher.follow(cluster, "job", 7, display);
         }
         assertThat(script).isEmpty();

@@ -1,6 +1,5 @@
 package shardproof.store.s3;
 
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -169,8 +169,10 @@ class OutageTest {
         failFromFirstDownload(Answer.error(503, "ServiceUnavailable"));
         try (LocalService service = open(IMPATIENT)) {
             start(service);
-            Instant pastEveryLimit = Instant.now().plus(IMPATIENT.longestOutage().multipliedBy(2));
-            JobStatus status = await(service, now -> now.finishedRun() > 0 || Instant.now().isAfter(pastEveryLimit));
+            Instant pastEveryLimit =
+                    Instant.now().plus(IMPATIENT.longestOutage().multipliedBy(2));
+            JobStatus status =
+                    await(service, now -> now.finishedRun() > 0 || Instant.now().isAfter(pastEveryLimit));
 
             assertThat(status.shards()).extracting(ShardStatus::verdict).containsOnly(Verdict.PENDING);
             assertThat(stall(status)).contains("the store is down: S3 answered 503");
