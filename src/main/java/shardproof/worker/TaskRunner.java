@@ -27,6 +27,7 @@ import shardproof.task.Report;
 import shardproof.task.Result;
 import shardproof.task.ScanTask;
 import shardproof.task.ScratchTask;
+import shardproof.task.Task;
 import shardproof.worker.compare.CompareRunner;
 import shardproof.worker.compare.OffenderRunner;
 import shardproof.worker.custody.CustodyRunner;
@@ -59,9 +60,11 @@ public final class TaskRunner {
                 : own;
         TaskStores stores = context.newStores();
         InputReader reader = new InputReader(context, beforeFile, assignment.careful());
+        Assignment.Parts parts = requireNonNullElse(assignment.parts(), Assignment.Parts.WHOLE);
         Result result;
         try {
-            result = context.places.whileInPlace(assignment, () -> run(assignment, context, stores, reader));
+            result = context.places.whileInPlace(
+                    assignment, () -> run(assignment.task(), parts, context, stores, reader));
         } catch (RefusalException e) {
             result = e.trouble();
         } catch (LostObjectException e) {
@@ -95,13 +98,12 @@ public final class TaskRunner {
                 String.valueOf(cause.getMessage()), down || cause instanceof ExpiredCredentialsException, workerFault);
     }
 
-    private static Result run(Assignment assignment, TaskContext context, TaskStores stores, InputReader reader)
+    private static Result run(
+            Task<?> any, Assignment.Parts parts, TaskContext context, TaskStores stores, InputReader reader)
             throws IOException {
-        return switch (assignment.task()) {
+        return switch (any) {
             case ListingTask<?> task -> ListingRunner.run(task, context, stores);
-            case ScanTask<?> task ->
-                ScanRunner.run(
-                        task, requireNonNullElse(assignment.parts(), Assignment.Parts.WHOLE), context, stores, reader);
+            case ScanTask<?> task -> ScanRunner.run(task, parts, context, stores, reader);
             case CompareTask<?> task -> CompareRunner.run(task, context, stores, reader);
             case OffenderTask<?> task -> OffenderRunner.run(task, context, stores, reader);
             case ManifestTask<?> task -> ManifestRunner.run(task, context, stores);
@@ -114,7 +116,7 @@ public final class TaskRunner {
             case Task.Batch batch -> {
                 List<Result> results = new ArrayList<>();
                 for (Task<?> task : batch.tasks()) {
-                    results.add(run(task, context, stores, reader));
+                    results.add(run(task, parts, context, stores, reader));
                 }
                 yield new Result.Each(results);
             }
