@@ -32,7 +32,7 @@ public abstract sealed class KeyIndex permits SourceIndex, ArchiveIndex {
     /** A run that is smaller is copied into the next, so that a chunk which keeps growing has few runs. */
     private static final int SMALL_RUN_BYTES = 1 << 20;
 
-    /** A check of keys holds an eighth of a run at a time, so a run may have as many times the memory of its writer. */
+    /** A check of keys holds a sixteenth of each of a few runs at a time, so a run may outgrow the memory of its writer. */
     private static final int MOST_FILLS = 8;
 
     /** More runs than this are rewritten when a file goes, so that repeated repairs leave little behind. */

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import shardproof.workstore.Ref;
 
 /** How a {@link ProbeTask} ended. */
 public sealed interface ProbeResult extends Result {
@@ -34,4 +35,7 @@ public sealed interface ProbeResult extends Result {
     /** By shard, an archive file that has the bytes of one of its source files. */
     @JsonTypeName("twins")
     record Twins(Map<Integer, String> paths) implements ProbeResult {}
+
+    @JsonTypeName("screen")
+    record Screen(Ref object) implements ProbeResult {}
 }

@@ -8,13 +8,23 @@ import org.jspecify.annotations.Nullable;
 import shardproof.job.Job;
 import shardproof.manifest.Page;
 import shardproof.store.Place;
+import shardproof.workstore.Ref;
 
 /** Asks a store about its files and folders, and reads no rows. */
 public sealed interface ProbeTask<R extends Result> extends Task<R> {
-    /** Finds archive files that have the SHA-256 of a source file, by the manifests alone. With {@code servedOnly}, their times must show a gateway too. */
+    /**
+     * Finds archive files that have the SHA-256 of a source file, by the manifests alone.
+     *
+     * @param servedOnly whether their times must show a gateway too
+     * @param screens of the same nodes, if there are any. They only save reads.
+     */
     @JsonTypeName("find-twins")
-    record FindTwins(SortedMap<Integer, List<Page>> pagesByShard, List<String> archiveNodes, boolean servedOnly)
+    record FindTwins(SortedMap<Integer, List<Page>> pagesByShard, List<String> archiveNodes, boolean servedOnly, List<Ref> screens)
             implements ProbeTask<ProbeResult.Twins> {}
+
+    /** Abridges every {@code parts}th page of the nodes, so that no {@link FindTwins} has to parse them all. */
+    @JsonTypeName("screen-contents")
+    record ScreenContents(List<String> archiveNodes, int part, int parts) implements ProbeTask<ProbeResult.Screen> {}
 
     /**
      * Asks the store when the shards' files expire, from every {@code parts}th page of an archive's node. Every gate asks this,

@@ -27,9 +27,10 @@ import shardproof.workstore.Ref;
 record KeyCheck(Session session, TaskFailures failures, int shard, ScanStage.Scans scans) {
     /**
      * A shard's fingerprints are shared among this many tasks, within the two bounds below. Each makes a request for every run of
-     * the shard's index, so more tasks would need more than one prefix of S3.
+     * the shard's index, so more tasks would need more than one prefix of S3. With fewer, a task could hold only one run's
+     * part at a time, and would fetch and compute in turn (journal/where-the-time-goes.md).
      */
-    private static final int CHECKS = 8;
+    private static final int CHECKS = 16;
 
     private static final long LEAST_CHECK_ROWS = 2_000_000;
     private static final long MOST_CHECK_ROWS = 2_000_000_000;

@@ -16,6 +16,8 @@ public final class ProbeRunner {
         return switch (any) {
             case ProbeTask.FindTwins task ->
                 new TwinSearch(context, new Manifests(context, stores.scratch())).run(task);
+            case ProbeTask.ScreenContents task ->
+                new TwinSearch(context, new Manifests(context, stores.scratch())).screen(task);
             case ProbeTask.Expiry task -> new ArchiveProbes(context).expiry(task);
             case ProbeTask.FindCold _ ->
                 new Result.Named(Stream.ofNullable(ColdObjects.find(context.store, context.job))

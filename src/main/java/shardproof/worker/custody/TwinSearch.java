@@ -20,6 +20,7 @@ import shardproof.task.ProbeTask;
 import shardproof.worker.manifest.Manifests;
 import shardproof.worker.runtime.TaskContext;
 import shardproof.workstore.ReadAhead;
+import shardproof.workstore.Ref;
 
 /** Finds, in the manifests alone, archive files that have the SHA-256 of a source file. */
 final class TwinSearch {
@@ -45,30 +46,38 @@ final class TwinSearch {
 
     ProbeResult.Twins run(ProbeTask.FindTwins task) throws IOException {
         servedOnly = task.servedOnly();
-        Set<Page> distinct = new LinkedHashSet<>();
-        for (String node : task.archiveNodes()) {
-            distinct.addAll(Node.parse(context.evidence.get(node)).pages());
-        }
-        List<Page> archive = List.copyOf(distinct);
+        ContentScreens archive = archive(task.archiveNodes());
         for (var source : task.pagesByShard().entrySet()) {
             forEach(source.getValue(), (_, files) -> {
                 files.forEach(file -> originalsBySha256.put(
                         requireNonNull(file.sha256()),
                         new Original(source.getKey(), servedOnly ? TwinTime.of(file.file()) : null)));
                 if (originalsBySha256.size() * Manifests.ENTRY_BYTES >= context.budgetBytes) {
-                    search(archive);
+                    search(archive, task.screens());
                 }
             });
         }
-        search(archive);
+        search(archive, task.screens());
         // Of many files that are written to both sides at once, a few meet in one millisecond.
         found.keySet().removeIf(shard -> servedLead.getOrDefault(shard, 0L) <= 0);
         return new ProbeResult.Twins(found);
     }
 
-    private void search(List<Page> archive) throws IOException {
+    ProbeResult.Screen screen(ProbeTask.ScreenContents task) throws IOException {
+        return new ProbeResult.Screen(archive(task.archiveNodes()).write(task.part(), task.parts()));
+    }
+
+    private ContentScreens archive(List<String> nodes) throws IOException {
+        Set<Page> distinct = new LinkedHashSet<>();
+        for (String node : nodes) {
+            distinct.addAll(Node.parse(context.evidence.get(node)).pages());
+        }
+        return new ContentScreens(manifests, List.copyOf(distinct));
+    }
+
+    private void search(ContentScreens archive, List<Ref> screens) throws IOException {
         if (!originalsBySha256.isEmpty()) {
-            forEach(archive, (_, files) -> {
+            forEach(archive.mayHold(originalsBySha256.keySet(), screens), (_, files) -> {
                 for (FileEntry file : files) {
                     note(file, originalsBySha256.get(requireNonNull(file.sha256())));
                 }
