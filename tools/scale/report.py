@@ -11,6 +11,7 @@ import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from itertools import groupby, pairwise
 from pathlib import Path
 from typing import Any
@@ -21,6 +22,7 @@ FAMILIES = {
     "Scan": ["Scan"],
     "Check keys": ["CheckUnique", "Regroup", "CountCollisions"],
     "Add up and compare": ["Merge", "Compare"],
+    "Seek twins": ["ScreenContents", "FindTwins"],
     "Read again": ["Extract", "Decode"],
     "Join": ["Join"],
 }
@@ -76,16 +78,22 @@ class Run:
         found["List again"] = [task for task in self.tasks if task.kind == LISTING and task.began >= scanned]
         return {name: tasks for name, tasks in found.items() if tasks}
 
-    def uses(self, start: float, end: float) -> Counter[str]:
+    def uses(self, start: float, end: float) -> dict[str, float]:
         """The core-seconds of the workers' machines between two times, by what they went to."""
-        total: Counter[str] = Counter()
-        for machine in self.workers:
-            for before, after in pairwise(machine["samples"]):
-                since, until = before["at"] - self.began, after["at"] - self.began
-                if (overlap := min(end, until) - max(start, since)) > 0:
-                    for use, seconds in self._uses(machine, before, after):
-                        total[use] += seconds * overlap / (until - since)
+        total: dict[str, float] = defaultdict(float)
+        for since, until, uses in self._steps:
+            if (overlap := min(end, until) - max(start, since)) > 0:
+                for use, seconds in uses:
+                    total[use] += seconds * overlap / (until - since)
         return total
+
+    @cached_property
+    def _steps(self) -> list[tuple[float, float, list[tuple[str, float]]]]:
+        return [
+            (before["at"] - self.began, after["at"] - self.began, list(self._uses(machine, before, after)))
+            for machine in self.workers
+            for before, after in pairwise(machine["samples"])
+        ]
 
     def _uses(self, machine: Any, before: Any, after: Any) -> Iterator[tuple[str, float]]:
         spent = {name: max(0, after[name] - before[name]) for name in after}
@@ -131,7 +139,7 @@ def print_phases(run: Run) -> None:
     uses = list(shares["Whole job"])
     table(
         ["Cores, up to the 90%", *uses],
-        ([name, *(f"{spent[use] / max(1e-9, spent.total()):.0%}" for use in uses)] for name, spent in shares.items()),
+        ([name, *(f"{spent[use] / max(1e-9, sum(spent.values())):.0%}" for use in uses)] for name, spent in shares.items()),
     )
 
 

@@ -19,7 +19,11 @@ public sealed interface ProbeTask<R extends Result> extends Task<R> {
      * @param screens of the same nodes, if there are any. They only save reads.
      */
     @JsonTypeName("find-twins")
-    record FindTwins(SortedMap<Integer, List<Page>> pagesByShard, List<String> archiveNodes, boolean servedOnly, List<Ref> screens)
+    record FindTwins(
+            SortedMap<Integer, List<Page>> pagesByShard,
+            List<String> archiveNodes,
+            boolean servedOnly,
+            List<Ref> screens)
             implements ProbeTask<ProbeResult.Twins> {}
 
     /** Abridges every {@code parts}th page of the nodes, so that no {@link FindTwins} has to parse them all. */

@@ -243,7 +243,7 @@ record Costs(Answers answers, double compression) {
                     ProofTask _,
                     CustodyTask.Recognize _,
                     ProbeTask.FindTwins _,
- ProbeTask.ScreenContents _,
+                    ProbeTask.ScreenContents _,
                     ProbeTask.FindCold _,
                     CustodyTask.FindTraits _,
                     CustodyTask.FindColumns _,

@@ -49,7 +49,9 @@ record ContentScreens(Manifests manifests, List<Page> pages) {
         BitSet cleared = new BitSet();
         for (Ref screen : screens) {
             try {
-                manifests.scratch().forEach(screen, PIECE_BYTES, block -> cleared.set(block.id(), lacks(block, sought)));
+                manifests
+                        .scratch()
+                        .forEach(screen, PIECE_BYTES, block -> cleared.set(block.id(), lacks(block, sought)));
             } catch (LostObjectException lost) {
                 LoggerFactory.getLogger(ContentScreens.class).debug("Reading the pages of a lost screen", lost);
             }
@@ -63,8 +65,11 @@ record ContentScreens(Manifests manifests, List<Page> pages) {
     private Block block(int number) throws IOException {
         String name = pages.get(number).sha256();
         List<FileEntry> files = manifests.page(name);
-        ByteBuffer content = ByteBuffer.allocate(Long.BYTES * (1 + files.size())).putLong(prefix(name));
-        files.stream().filter(file -> file.rows() > 0).forEach(file -> content.putLong(prefix(requireNonNull(file.sha256()))));
+        ByteBuffer content =
+                ByteBuffer.allocate(Long.BYTES * (1 + files.size())).putLong(prefix(name));
+        files.stream()
+                .filter(file -> file.rows() > 0)
+                .forEach(file -> content.putLong(prefix(requireNonNull(file.sha256()))));
         return new Block(number, content.flip());
     }
 

@@ -60,8 +60,8 @@ public final class ScanLimit {
             runnable += thread.getState() == Thread.State.RUNNABLE ? 1 : 0;
         }
         if (all > 0) {
-            runnableShare = Math.max(
-                    LEAST_SHARE, runnableShare + SAMPLE_WEIGHT * ((double) runnable / all - runnableShare));
+            runnableShare =
+                    Math.max(LEAST_SHARE, runnableShare + SAMPLE_WEIGHT * ((double) runnable / all - runnableShare));
         }
     }
 }
