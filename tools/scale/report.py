@@ -139,7 +139,10 @@ def print_phases(run: Run) -> None:
     uses = list(shares["Whole job"])
     table(
         ["Cores, up to the 90%", *uses],
-        ([name, *(f"{spent[use] / max(1e-9, sum(spent.values())):.0%}" for use in uses)] for name, spent in shares.items()),
+        (
+            [name, *(f"{spent[use] / max(1e-9, sum(spent.values())):.0%}" for use in uses)]
+            for name, spent in shares.items()
+        ),
     )
 
 

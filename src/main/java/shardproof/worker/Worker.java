@@ -38,8 +38,10 @@ import shardproof.task.JobContext;
 import shardproof.task.Report;
 import shardproof.task.Result;
 import shardproof.task.ScanResult;
+import shardproof.task.ScanTask;
 import shardproof.worker.runtime.DatabaseConnections;
 import shardproof.worker.runtime.FindingOutbox;
+import shardproof.worker.runtime.ScanLimit;
 import shardproof.worker.runtime.Scanners;
 import shardproof.worker.runtime.SpillDirectory;
 import shardproof.worker.runtime.TaskContext;
@@ -89,6 +91,7 @@ public final class Worker implements AutoCloseable {
     private final Semaphore placeFreed = new Semaphore(0);
     private final Map<String, Contexts> taskContexts = new ConcurrentHashMap<>();
     private final Scanners scanners = new Scanners(HEAP_BYTES);
+    private final ScanLimit scanLimit;
     private volatile int capacity;
     private volatile boolean leaving;
     private volatile boolean leaderIsAway;
@@ -120,6 +123,7 @@ public final class Worker implements AutoCloseable {
         this.store = store;
         this.folder = folder;
         this.slots = slots;
+        scanLimit = new ScanLimit(slots);
         this.capacity = Math.min(slots, TaskContext.mostTasks(HEAP_BYTES));
     }
 
@@ -214,9 +218,7 @@ public final class Worker implements AutoCloseable {
 
     private void poll() throws InterruptedException {
         placeFreed.drainPermits();
-        if (freePlaces() == 0) {
-            var _ = placeFreed.tryAcquire(heartbeatMillis, TimeUnit.MILLISECONDS);
-        }
+        awaitPlace();
         findings.repeat();
         long askedAtNanos = System.nanoTime();
         Map<String, String> throttled = store.throttling();
@@ -255,13 +257,37 @@ public final class Worker implements AutoCloseable {
                                     Objects.requireNonNull(assignment.load()).leaseTerm()));
                 }
                 sharesTaken.addAndGet(assignment.shares());
-                threads.execute(() -> executeUnderLease(assignment));
+                start(assignment);
             }
         }
     }
 
+    /** Waits until there is room for a task, or a heartbeat is due. */
+    private void awaitPlace() throws InterruptedException {
+        Stopwatch waited = Stopwatch.createStarted();
+        while (freePlaces() == 0 && waited.elapsed().toMillis() < heartbeatMillis) {
+            var _ = placeFreed.tryAcquire(ScanLimit.SAMPLE_GAP.toMillis(), TimeUnit.MILLISECONDS);
+            scanLimit.sample();
+        }
+    }
+
+    /** Any task that the leader sends may be a scan. */
     private int freePlaces() {
-        return leaving ? 0 : Math.max(0, capacity - Math.ceilDiv(sharesTaken.get(), Assignment.SHARES_A_PLACE));
+        int places = capacity - Math.ceilDiv(sharesTaken.get(), Assignment.SHARES_A_PLACE);
+        return leaving ? 0 : Math.clamp(places, 0, scanLimit.room());
+    }
+
+    private void start(Assignment assignment) {
+        Runnable task = () -> executeUnderLease(assignment);
+        // A thread that waits for a database looks runnable, and the server has a limit of its own.
+        Runnable counted =
+                assignment.task() instanceof ScanTask.Scan && assignment.load() == null ? scanLimit.take(task) : task;
+        threads.execute(() -> {
+            counted.run();
+            if (freePlaces() > 0) {
+                placeFreed.release();
+            }
+        });
     }
 
     private void executeUnderLease(Assignment assignment) {
@@ -305,9 +331,6 @@ public final class Worker implements AutoCloseable {
             reports.add(new Outgoing(report, true));
         }
         sharesTaken.addAndGet(-assignment.shares());
-        if (freePlaces() > 0) {
-            placeFreed.release();
-        }
     }
 
     private Report runInParts(Assignment assignment, TaskContext taskContext, Consumer<String> beforeFile) {

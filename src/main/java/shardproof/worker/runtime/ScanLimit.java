@@ -51,7 +51,7 @@ public final class ScanLimit {
         return Math.max(0, (int) Math.ceil(RUNNABLE_PER_SLOT * slots / runnableShare) - taken.get());
     }
 
-    /** For one thread to call, once in each {@link #SAMPLE_GAP}. */
+    /** For one thread to call, about once in each {@link #SAMPLE_GAP} in which there is no room. */
     public void sample() {
         int all = 0;
         int runnable = 0;
