@@ -77,6 +77,17 @@ final class HuffmanTable {
         return (entry >>> Short.SIZE) + (((int) bits & ~(-1 << entry)) >>> (entry >>> Byte.SIZE));
     }
 
+    /** How often the code expects this symbol or a later one, from 0 to 1. */
+    float share(int firstSymbol) {
+        int covered = 0;
+        for (int length = 1; length <= MOST_BITS; length++) {
+            for (int at = ends[length - 1]; at < ends[length]; at++) {
+                covered += sorted[at] >= firstSymbol ? 1 << (MOST_BITS - length) : 0;
+            }
+        }
+        return (float) covered / (1 << MOST_BITS);
+    }
+
     int meaning(int symbol) {
         return meanings[symbol];
     }

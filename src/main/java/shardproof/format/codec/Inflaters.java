@@ -18,7 +18,7 @@ final class Inflaters {
         LANES
     }
 
-    /** The lanes save half a CPU second a GB, and compiling them takes about one. */
+    /** The lanes save half a CPU second a GB, and compiling them takes one or two. */
     private static final long BYTES_BEFORE_TRIAL = 1L << 30;
 
     /** Of stored bytes. libdeflate is faster on a smaller page. */
@@ -45,12 +45,12 @@ final class Inflaters {
         return (suitsLanes(input, length) ? lanes() : strict()).inflate(input, output, offset, length);
     }
 
-    private static boolean suitsLanes(MemorySegment input, int length) {
+    private boolean suitsLanes(MemorySegment input, int length) {
         if (input.byteSize() < LEAST_LANES_BYTES) {
             return false;
         }
         CHOICE.count(length);
-        return CHOICE.get() == Kind.LANES;
+        return CHOICE.get() == Kind.LANES && lanes().suits(input);
     }
 
     private boolean byLibrary(MemorySegment input, byte[] output, int offset, int length) {

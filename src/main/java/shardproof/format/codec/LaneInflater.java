@@ -24,6 +24,12 @@ final class LaneInflater extends StrictInflater {
     /** A lane counts its bits in a short. */
     private static final int MOST_LANE_BYTES = 1536;
 
+    /** The share of tokens that must be matches from more than 32 bytes back. */
+    private static final float LEAST_FAR_SHARE = 0.25f;
+
+    private static final int FIRST_LENGTH = 257;
+    private static final int FIRST_FAR_DISTANCE = 10;
+
     private final LaneCodes codes = new LaneCodes();
     private final VectorLanes lanes = new VectorLanes(stage, codes);
     private final VectorTokens writer = new VectorTokens();
@@ -39,6 +45,15 @@ final class LaneInflater extends StrictInflater {
 
     LaneInflater() {
         super(LANES * MOST_LANE_BYTES);
+    }
+
+    /**
+     * Whether the lanes are likely to be faster than libdeflate, by the first block's codes. They are not on literals alone,
+     * whose codewords are often too alike to fall into step, or on copies that each wait for the one before.
+     */
+    boolean suits(MemorySegment input) {
+        return readFirstCodes(input)
+                && literals.share(FIRST_LENGTH) * distances.share(FIRST_FAR_DISTANCE) >= LEAST_FAR_SHARE;
     }
 
     @Override

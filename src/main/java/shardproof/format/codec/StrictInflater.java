@@ -64,9 +64,7 @@ sealed class StrictInflater permits LaneInflater {
         start = offset;
         out = offset;
         end = offset + length;
-        stageStart = 0;
-        stagedBytes = 0;
-        bit = 0;
+        rewind();
         try {
             return decodeBlocks(input);
         } catch (IndexOutOfBoundsException e) {
@@ -74,6 +72,20 @@ sealed class StrictInflater permits LaneInflater {
         } finally {
             output = NO_OUTPUT;
         }
+    }
+
+    /** Reads only the codes of the first block. Returns false if it brings none of its own, or they are damaged. */
+    final boolean readFirstCodes(MemorySegment input) {
+        rewind();
+        stage(input, 1);
+        take(1);
+        return take(2) == 2 && readCodes();
+    }
+
+    private void rewind() {
+        stageStart = 0;
+        stagedBytes = 0;
+        bit = 0;
     }
 
     private boolean decodeBlocks(MemorySegment input) {
@@ -164,7 +176,7 @@ sealed class StrictInflater permits LaneInflater {
             bit += HuffmanTable.bits(entry);
             int symbol = entry >>> Short.SIZE;
             repeats = symbol < 16 ? 1 : symbol == 18 ? 11 + take(7) : 3 + take(symbol - 14);
-            if (repeats > count - at) {
+            if (repeats > count - at || (symbol == 16 && at == 0)) {
                 return false;
             }
             Arrays.fill(lengths, at, at + repeats, symbol < 16 ? (byte) symbol : symbol == 16 ? lengths[at - 1] : 0);
