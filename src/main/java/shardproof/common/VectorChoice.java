@@ -2,6 +2,8 @@ package shardproof.common;
 
 import static com.google.common.base.Verify.verify;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -21,6 +23,7 @@ public final class VectorChoice<K> {
     /** Loading and compiling a vector kernel takes half a CPU second, which a smaller job would not earn back. */
     private static final long BYTES_BEFORE_TRIAL = 32L << 20;
 
+    /** Of the thread's CPU time. On a crowded or paused machine, a limit by the clock would end the trial for good. */
     private static final Duration LONGEST_TRIAL = Duration.ofSeconds(10);
 
     public record Race<K>(K plain, K vector, Function<K, Object> run) {}
@@ -101,9 +104,10 @@ public final class VectorChoice<K> {
     private void decide(Race<K> race) {
         K challenger = race.vector;
         Function<K, Object> run = race.run;
-        long deadline = System.nanoTime() + LONGEST_TRIAL.toNanos();
+        ThreadMXBean clock = ManagementFactory.getThreadMXBean();
+        long deadline = clock.getCurrentThreadCpuTime() + LONGEST_TRIAL.toNanos();
         long bestPlainNanos = Long.MAX_VALUE;
-        while (!challenger.equals(chosen) && System.nanoTime() - deadline < 0) {
+        while (!challenger.equals(chosen) && clock.getCurrentThreadCpuTime() < deadline) {
             long start = System.nanoTime();
             Object due = run.apply(plain);
             long middle = System.nanoTime();
