@@ -60,8 +60,6 @@ There is no form for AVX2, which has neither permutations nor variable shifts of
 
 On a sample of 120 KB the lanes won by only 1.2, probably since the processor learns libdeflate's branches by heart. The sample has 768 KB now.
 
-RESULTS
-
 ## zstd
 
 The prototype that gives each lane a block ran here at 1.05 to 1.21 times the library's speed with batches of 8 MB across files, and at 0.98 to 1.10 within a column chunk.

@@ -79,16 +79,16 @@ public final class VectorChoice<K> {
         if (bytes.get() < bytesBeforeTrial) {
             long before = bytes.getAndAdd(more);
             if (before < bytesBeforeTrial && before + more >= bytesBeforeTrial && !Boolean.getBoolean(PLAIN_ONLY)) {
-                Thread.ofPlatform().name("vector-trial").daemon().start(this::runTrial);
+                Thread.ofPlatform().name("vector-trial").daemon().start(() -> runTrial(LONGEST_TRIAL));
             }
         }
     }
 
     /** Throws if the kernels' results ever differ. */
-    void runTrial() {
+    void runTrial(Duration longest) {
         trying = true;
         try {
-            race().ifPresent(this::decide);
+            race().ifPresent(race -> decide(race, longest));
         } finally {
             trying = false;
         }
@@ -101,11 +101,11 @@ public final class VectorChoice<K> {
         return challenger.equals(plain) ? Optional.empty() : Optional.of(new Race<>(plain, challenger, sample.get()));
     }
 
-    private void decide(Race<K> race) {
+    private void decide(Race<K> race, Duration longest) {
         K challenger = race.vector;
         Function<K, Object> run = race.run;
         ThreadMXBean clock = ManagementFactory.getThreadMXBean();
-        long deadline = clock.getCurrentThreadCpuTime() + LONGEST_TRIAL.toNanos();
+        long deadline = clock.getCurrentThreadCpuTime() + longest.toNanos();
         long bestPlainNanos = Long.MAX_VALUE;
         while (!challenger.equals(chosen) && clock.getCurrentThreadCpuTime() < deadline) {
             long start = System.nanoTime();
