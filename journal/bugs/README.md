@@ -156,6 +156,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 
 ## `common`
 
+- [On a crowded machine a vector trial ended before its kernel was compiled](crowded-machine-ends-a-trial.md)
 - [A leader with a damaged temporary file led on](damaged-temp-file-keeps-leading.md)
 - [A password in an S3 endpoint reached the ledger](endpoint-password-in-ledger.md)
 - [A JDBC URL was taken for a folder, password and all](jdbc-path-keeps-password.md)

@@ -24,7 +24,9 @@ class LaneInflaterTest {
 
     @Test
     void textSuitsTheLanes() {
-        String words = random.ints(30_000, 0, 2000).mapToObj(n -> Integer.toString(n * n * 31, 36)).collect(joining(" "));
+        String words = random.ints(30_000, 0, 2000)
+                .mapToObj(n -> Integer.toString(n * n * 31, 36))
+                .collect(joining(" "));
 
         assertThat(lanes.suits(deflate(words.getBytes(US_ASCII)))).isTrue();
     }
@@ -34,7 +36,8 @@ class LaneInflaterTest {
         byte[] noise = new byte[100_000];
         random.nextBytes(noise);
         ByteBuffer runs = ByteBuffer.allocate(200_000);
-        random.longs(5000, 0, 1L << 40).forEach(n -> runs.putLong(n).putLong(n).putLong(n).putLong(n).putLong(n));
+        random.longs(5000, 0, 1L << 40)
+                .forEach(n -> runs.putLong(n).putLong(n).putLong(n).putLong(n).putLong(n));
 
         assertThat(lanes.suits(deflate(noise))).isFalse();
         assertThat(lanes.suits(deflate(Base64.getEncoder().encode(noise)))).isFalse();
