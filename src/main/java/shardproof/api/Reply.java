@@ -12,6 +12,7 @@ import shardproof.certificate.ActRecord;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.job.Job;
+import shardproof.store.Latency;
 import shardproof.task.Assignment;
 import shardproof.task.JobContext;
 
@@ -164,14 +165,16 @@ public interface Reply {
             List<String> jobs,
             List<WorkerStatus> workers,
             List<String> jobsWithAlarms,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> waits) {
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> waits,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Latency> stores) {
         public Deployment {
+            stores = List.copyOf(Objects.requireNonNullElse(stores, List.of()));
             jobsWithAlarms = List.copyOf(Objects.requireNonNullElse(jobsWithAlarms, List.of()));
             waits = List.copyOf(Objects.requireNonNullElse(waits, List.of()));
         }
 
         public Deployment(String id, String publicKey, List<String> jobs, List<WorkerStatus> workers) {
-            this(id, publicKey, jobs, workers, List.of(), List.of());
+            this(id, publicKey, jobs, workers, List.of(), List.of(), List.of());
         }
     }
 

@@ -17,6 +17,7 @@ import shardproof.input.database.ScriptOptions;
 import shardproof.job.Job;
 import shardproof.job.Selection;
 import shardproof.job.TopFolders;
+import shardproof.store.Latency;
 import shardproof.store.Place;
 import shardproof.task.Chunk;
 import shardproof.task.Report;
@@ -559,8 +560,26 @@ public sealed interface Request<R> {
             int wanted,
             List<String> running,
             Map<String, WorkerActivity> activity,
-            @Nullable Map<String, String> throttled)
-            implements Work<Reply.Assigned> {}
+            @Nullable Map<String, String> throttled,
+            @JsonInclude(NON_EMPTY) List<Latency> latencies)
+            implements Work<Reply.Assigned> {
+        public Poll {
+            latencies = requireNonNullElse(latencies, List.of());
+        }
+
+        public Poll(
+                String worker,
+                String name,
+                String software,
+                long sequence,
+                int slots,
+                int wanted,
+                List<String> running,
+                Map<String, WorkerActivity> activity,
+                @Nullable Map<String, String> throttled) {
+            this(worker, name, software, sequence, slots, wanted, running, activity, throttled, List.of());
+        }
+    }
 
     /** Hands in results. */
     @Route("/v1/finish")

@@ -60,6 +60,7 @@ final class Coordinator implements Service {
     private final Scheduler scheduler;
     private final EvidenceStore evidence;
     private final Intake intake;
+    private final StoreLatencies latencies = new StoreLatencies();
     private final Alarms alarms = new Alarms();
     private final Precedence precedence = new Precedence(alarms);
     private final Audits audits;
@@ -103,7 +104,7 @@ final class Coordinator implements Service {
         scheduler.tick();
         alarms.tick();
         audits.tick();
-        live = new Views.Live(drivers.tick(), scheduler.workers(), precedence.notices());
+        live = new Views.Live(drivers.tick(), scheduler.workers(), precedence.notices(), latencies.tick());
     }
 
     /** {@code name} is that under which the ledger remembers the request, if its sender gave it one. */
@@ -329,6 +330,7 @@ final class Coordinator implements Service {
         if (!poll.software().equals(JobContext.SOFTWARE)) {
             throw new BadInputException("this worker runs another version of shardproof than the leader");
         }
+        latencies.report(poll.worker(), poll.latencies());
         return scheduler.poll(poll).thenApply(assigned -> assigned.in(environment.workFolder()));
     }
 

@@ -38,6 +38,7 @@ import shardproof.rules.Release;
 import shardproof.rules.ShardState;
 import shardproof.rules.Trail;
 import shardproof.rules.custody.Custody;
+import shardproof.store.Latency;
 import shardproof.task.Chunk;
 import shardproof.task.ScanResult;
 import shardproof.workstore.EvidenceStore;
@@ -47,8 +48,12 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
     private static final int MAX_WORKERS_NAMED = 20;
 
     /** What the leader knows besides the ledger. */
-    record Live(Map<String, JobStatus.Progress> progress, List<Reply.WorkerStatus> workers, List<String> waits) {
-        static final Live NOTHING = new Live(Map.of(), List.of(), List.of());
+    record Live(
+            Map<String, JobStatus.Progress> progress,
+            List<Reply.WorkerStatus> workers,
+            List<String> waits,
+            List<Latency> stores) {
+        static final Live NOTHING = new Live(Map.of(), List.of(), List.of(), List.of());
     }
 
     <R> R read(Request.Read<R> any) {
@@ -68,7 +73,8 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
                         jobNames(ledger),
                         live.workers(),
                         jobsWithAlarms(),
-                        live.waits());
+                        live.waits(),
+                        live.stores());
         };
         return any.replyType().cast(reply);
     }
@@ -270,6 +276,11 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
                 .forEach(worker -> notices.putAll(Objects.requireNonNullElse(worker.throttledByBucket(), Map.of())));
         notices.keySet().removeIf(bucket -> servesOnlyOthers(bucket, state));
         warnings.addAll(notices.values());
+        live.stores().stream()
+                .filter(latency -> !notices.containsKey(latency.store()))
+                .forEach(latency -> StoreLatencies.warning(latency)
+                        .filter(_ -> !servesOnlyOthers(latency.store(), state))
+                        .ifPresent(warnings::add));
         List<Reply.WorkerStatus> setAside = live.workers().stream()
                 .filter(worker -> worker.setAside() != null)
                 .toList();

@@ -231,7 +231,8 @@ public final class Worker implements AutoCloseable {
                 freePlaces(),
                 List.copyOf(held),
                 Map.copyOf(Maps.transformValues(taskContexts, each -> each.whole.counters.activity())),
-                throttled.isEmpty() ? null : throttled));
+                throttled.isEmpty() ? null : throttled,
+                store.latencies()));
         store.shareRequestsAmong(reply.workers());
         heartbeatMillis = Math.clamp(
                 reply.workers() * FLEET_HEARTBEAT.toMillis(), HEARTBEAT.toMillis() / 10, HEARTBEAT.toMillis());

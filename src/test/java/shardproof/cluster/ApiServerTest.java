@@ -246,6 +246,8 @@ class ApiServerTest {
                         "shardproof_node_state{node=\"a\",state=\"leader\"} 1",
                         "shardproof_certificate_expiry_days 3649",
                         "shardproof_workers 4",
+                        "shardproof_store_typical_wait_milliseconds{store=\"s3://work/\",kind=\"write\"} 31",
+                        "shardproof_store_slowest_wait_milliseconds{store=\"s3://work/\",kind=\"write\"} 1200",
                         "shardproof_archive_unreadable{job_name=\"tallybook-revisions\"} 1",
                         "# TYPE shardproof_work_total counter",
                         "shardproof_work_total{job_name=\"tallybook-revisions\",kind=\"say \\\"scan\\\"\"} 9",

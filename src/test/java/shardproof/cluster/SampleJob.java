@@ -13,6 +13,7 @@ import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.certificate.SigningKey;
 import shardproof.common.Json;
+import shardproof.store.Latency;
 
 /**
  * Answers reads as a service would in the middle of a run, with every verdict, and names that look like markup. The
@@ -65,7 +66,9 @@ final class SampleJob implements Function<Request<?>, Object> {
                 "workers",
                 workers,
                 "jobsWithAlarms",
-                List.of(NAME));
+                List.of(NAME),
+                "stores",
+                List.of(new Latency("s3://work/", Latency.Kind.WRITE, 400, 31, 1200, 3)));
     }
 
     private Map<String, Object> status(Request.Status request) {

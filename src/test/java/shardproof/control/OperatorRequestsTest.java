@@ -39,6 +39,7 @@ import shardproof.job.SideSettings;
 import shardproof.ledger.Ledger;
 import shardproof.log.local.LocalLog;
 import shardproof.reconcile.Verdict;
+import shardproof.store.Latency;
 import shardproof.store.Listing;
 import shardproof.store.PathRange;
 import shardproof.store.Place;
@@ -273,15 +274,19 @@ class OperatorRequestsTest extends OnSite {
                                 null,
                                 "Hang; SlowDown",
                                 Map.of(site.path("afar") + "/", "Hang", site.path("archive") + "/", "SlowDown"))),
-                List.of());
+                List.of(),
+                List.of(
+                        new Latency("s3://work/", Latency.Kind.WRITE, 40, 2000, 2500, 0),
+                        new Latency("s3://work/", Latency.Kind.READ, 40, 20, 90, 0),
+                        new Latency(site.path("afar") + "/", Latency.Kind.READ, 40, 2000, 2500, 0)));
         JobStatus status = new Views(ledger, new EvidenceStore(site.store, "/unused/"), live)
                 .read(new Request.Status("notes", null, null, false));
 
         var text = new StringWriter();
         new StatusReport(site.job(), status).print(new PrintWriter(text));
         assertThat(text.toString())
-                .contains("SlowDown", "w1 is set aside: its clock is wrong")
-                .doesNotContain("w2", "Hang");
+                .contains("SlowDown", "w1 is set aside: its clock is wrong", "slow: s3://work/: writes")
+                .doesNotContain("w2", "Hang", "reads typically");
     }
 
     private Reply.Auditing audit() {

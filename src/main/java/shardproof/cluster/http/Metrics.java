@@ -14,6 +14,7 @@ import shardproof.api.JobStatus;
 import shardproof.api.Reply;
 import shardproof.api.ShardStatus;
 import shardproof.reconcile.Verdict;
+import shardproof.store.Latency;
 
 /** One scrape, in Prometheus's text format. Every figure is read when asked for, so nothing is kept between scrapes. */
 final class Metrics {
@@ -58,6 +59,7 @@ final class Metrics {
                 "running_tasks",
                 "Tasks that the workers run now.",
                 workers.stream().mapToLong(Reply.WorkerStatus::running).sum());
+        deployment.stores().forEach(this::addStore);
     }
 
     void addJob(JobStatus status) {
@@ -122,6 +124,24 @@ final class Metrics {
         return new Content(
                 "text/plain; version=0.0.4; charset=utf-8",
                 String.join("", families.values()).getBytes(StandardCharsets.UTF_8));
+    }
+
+    private void addStore(Latency latency) {
+        String[] labels = {
+            "store", latency.store(), "kind", latency.kind().name().toLowerCase(Locale.ROOT)
+        };
+        add(
+                "store_typical_wait_milliseconds",
+                "The median of recent requests' longest waits.",
+                latency.typicalMillis(),
+                labels);
+        add("store_slowest_wait_milliseconds", "The same for the slowest 1%.", latency.slowestMillis(), labels);
+        add("store_recent_requests", "The workers' requests of the last 15 to 30 seconds.", latency.requests(), labels);
+        add(
+                "store_recent_hedged_requests",
+                "Those of them that were sent again while they waited.",
+                latency.hedged(),
+                labels);
     }
 
     private void addProgress(String job, JobStatus.Progress progress) {

@@ -67,7 +67,8 @@ class CheckWaiterTest {
                                                 List.of(),
                                                 workersAtLook.apply(++looks),
                                                 List.of(),
-                                                List.of("Gates wait.")));
+                                                List.of("Gates wait."),
+                                                List.of()));
             }
         };
         return CheckWaiter.await(api, new Request.Check(null, List.of(), false), Duration.ofMillis(10), told::add);
