@@ -83,6 +83,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Tasks are remembered by the hash of their inputs](tasks-by-hash.md)
 - [A repair costs its own files: inherited scans, not inventories](inherited-scans.md)
 - [A file is not read again for a range that it cannot touch](skipping-files.md)
+- [One catalog for each archive](catalog.md)
 - [Unmapped tenants, other months' folders, and `map`](rows-that-no-shard-has.md)
 - [Reports that said what was not so](false-reports.md)
 - [Ledger format 7](ledger-format-7.md)

@@ -58,6 +58,7 @@ public record JobStatus(
             String id,
             String by,
             String at,
+            @Nullable String oldestRead,
             String archivePath,
             List<String> archiveAt,
             boolean passed,

@@ -116,6 +116,7 @@ public sealed interface Request<R> {
      * @param places as in {@link Verify}
      * @param first the id of the first audit of the same command. Files that it or a later one of them has read are skipped if
      *     they cannot touch this job's range.
+     * @param reread the share of the known bytes to read again, above 0 and up to 1; null for all
      */
     @SuppressWarnings("ArrayRecordComponent")
     @Route("/v1/audit")
@@ -125,18 +126,19 @@ public sealed interface Request<R> {
             @Nullable List<Integer> shards,
             boolean detached,
             @JsonInclude(NON_EMPTY) Map<String, Place> places,
-            @Nullable String first)
+            @Nullable String first,
+            @Nullable Double reread)
             implements Request<Reply.Auditing> {
         public Audit {
             places = requireNonNullElse(places, Map.of());
         }
 
         public Audit(Job job, byte @Nullable [] map, @Nullable List<Integer> shards, boolean detached) {
-            this(job, map, shards, detached, Map.of(), null);
+            this(job, map, shards, detached, Map.of(), null, null);
         }
 
         public Audit withPlaces(Map<String, Place> own) {
-            return new Audit(job, map, shards, detached, own, first);
+            return new Audit(job, map, shards, detached, own, first, reread);
         }
     }
 

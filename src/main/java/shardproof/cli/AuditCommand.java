@@ -9,9 +9,11 @@ import java.util.OptionalInt;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 import shardproof.api.JobStatus;
 import shardproof.api.Reply;
 import shardproof.api.Request;
@@ -69,6 +71,26 @@ final class AuditCommand extends Subcommand {
     @Mixin
     private final TimeoutOption timeout = new TimeoutOption();
 
+    @Option(
+            names = "--reread",
+            paramLabel = "SHARE",
+            converter = Share.class,
+            description =
+                    "List all files, but read only the new ones and this share, such as 4%%, of the bytes that were read longest ago.")
+    private @Nullable Double reread;
+
+    /** The sign is required, since 0.04 could mean either of two shares. */
+    static final class Share implements ITypeConverter<Double> {
+        @Override
+        public Double convert(String text) {
+            double percent = text.matches("[0-9]{1,3}(\\.[0-9]+)?%") ? Double.parseDouble(text.replace("%", "")) : 0;
+            if (percent == 0 || percent > 100) {
+                throw new TypeConversionException("give a share above 0% and up to 100%, such as 4%");
+            }
+            return percent / 100;
+        }
+    }
+
     /** The id of the first audit that this command has seen end. */
     private @Nullable String first;
 
@@ -82,6 +104,9 @@ final class AuditCommand extends Subcommand {
             if (folder != null) {
                 throw new BadInputException(
                         "--out cannot go with --bundle, since a bundle has no key to sign a record with");
+            }
+            if (reread != null) {
+                throw new BadInputException("--reread cannot go with --bundle, since a bundle has no catalog");
             }
             return auditBundle(bundleOptions.file, file);
         }
@@ -126,7 +151,9 @@ final class AuditCommand extends Subcommand {
     private OptionalInt auditKept(Connection service, JobFile file, @Nullable EvidenceFolder records)
             throws IOException, InterruptedException {
         AuditRun audit = AuditRun.complete(
-                service, new Request.Audit(file.job(), file.map(), chosen(file), false, Map.of(), first), err());
+                service,
+                new Request.Audit(file.job(), file.map(), chosen(file), false, Map.of(), first, reread),
+                err());
         JobStatus.Audit ended = audit.ended().status().lastAudit();
         boolean anyRetired = audit.ended().status().shards().stream().anyMatch(shard -> shard.code() == Code.RETIRED);
         if (ended != null && ended.shardCount() == 0 && !anyRetired) {
@@ -134,6 +161,9 @@ final class AuditCommand extends Subcommand {
             return OptionalInt.empty();
         }
         int exitCode = report(file.job(), audit);
+        if (ended != null && ended.oldestRead() != null) {
+            remark("All files were listed, and each has been read since " + ended.oldestRead() + ".");
+        }
         if (first == null && ended != null) {
             first = ended.id();
         }

@@ -41,6 +41,7 @@ import shardproof.rules.Placing;
 import shardproof.rules.Release;
 import shardproof.rules.custody.AuditRule;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.FailedAudits;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.MoveRule;
 import shardproof.store.Place;
@@ -76,6 +77,9 @@ final class Audits {
 
     CompletableFuture<Reply.Auditing> start(Caller caller, Request.Audit asked) {
         new Layout(asked.job()).requireNoLogin();
+        if (asked.reread() != null && !(asked.reread() > 0 && asked.reread() <= 1)) {
+            throw new BadInputException("the share to read again must be above 0% and at most 100%");
+        }
         // A bundle is audited from a temporary job, which cannot record anything.
         JobState kept = asked.detached()
                 ? ledger.state(asked.job().name())
@@ -99,7 +103,8 @@ final class Audits {
                 && AuditTerms.answers(kept.job(), request.job(), toKept);
 
         Job job = own ? kept.job() : copy(kept, request);
-        var audit = new Run.Audit(environment.randomId(), request.shards() == null, request.first());
+        var audit =
+                new Run.Audit(environment.randomId(), request.shards() == null, request.first(), reread(request, kept));
         Command.Stamp stamp = environment.stamp(caller.name());
         return (own ? Futures.done() : requireReleasedTerms(kept, request, shards))
                 .thenCompose(agreed -> own
@@ -124,6 +129,15 @@ final class Audits {
                                 }));
     }
 
+    /** An audit under another job file may have found a fault that the job's own scans lack, and only a new read can end that. */
+    private static @Nullable Double reread(Request.Audit request, JobState kept) {
+        return new FailedAudits(kept.job(), new PlaceRule(kept.job(), kept.pins()))
+                        .standing(kept.audits()).values().stream()
+                                .allMatch(failure -> failure.report().own())
+                ? request.reread()
+                : null;
+    }
+
     /** An archive that was released as a source is meant to be empty, so its job's audit reads the one that the rows went to. */
     private Request.Audit followingMove(Request.Audit asked, JobState kept, List<Integer> shards) {
         Job job = asked.job();
@@ -144,7 +158,10 @@ final class Audits {
                     job.withArchive(home.path(), job.live(), job.keptUntil(), settings),
                     asked.map(),
                     asked.shards(),
-                    asked.detached());
+                    asked.detached(),
+                    Map.of(),
+                    null,
+                    asked.reread());
         } catch (BadInputException otherColumns) {
             // The finding at the old path names the new one.
             return asked;

@@ -204,7 +204,7 @@ final class JobCustody {
             audits = version >= Entry.UNMIXED
                     ? new FailedAudits(job, new PlaceRule(job, definition.pins)).worthKeeping(all, KEPT_AUDITS)
                     : all.stream().skip(Math.max(0, all.size() - KEPT_AUDITS)).toList();
-            auditedAt = report.countsAsLast() ? report.startedAt() : auditedAt;
+            auditedAt = report.countsAsLast() ? report.vouchesSince() : auditedAt;
             shards.history.addAudit(report);
             prove(proofs);
             if (readAs != null) {

@@ -1,6 +1,18 @@
 package shardproof.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import shardproof.task.Result;
 
-/** A finished task's result, and the shard (or the archive) for which it was made. */
-public record KeptResult(int owner, Result result) {}
+/**
+ * A finished task's result, and the shard (or the archive) for which it was made.
+ *
+ * @param readAtMillis for an archive's scan, a time since which all its files have been read; 0 if none is known
+ */
+public record KeptResult(
+        int owner,
+        Result result,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long readAtMillis) {
+    public KeptResult(int owner, Result result) {
+        this(owner, result, 0);
+    }
+}

@@ -34,17 +34,26 @@ public record Run(
      *
      * @param wholeJob false if it was asked about chosen shards only
      * @param first the id of the first audit of the same command, if that audits several jobs
+     * @param reread the share of the known bytes that it reads again; null for all
      */
     public record Audit(
-            String id, boolean wholeJob, @Nullable String first) {
+            String id,
+            boolean wholeJob,
+            @Nullable String first,
+            @Nullable Double reread) {
         public Audit(String id, boolean wholeJob) {
-            this(id, wholeJob, null);
+            this(id, wholeJob, null, null);
         }
 
         /** The same for all audits of one command. */
         public String command() {
             return first == null ? id : first;
         }
+    }
+
+    /** Whether no earlier read of the archive counts for it. */
+    boolean outdatesScans() {
+        return afresh && (audit == null || audit.reread == null);
     }
 
     public Run withAudit(Audit asked) {

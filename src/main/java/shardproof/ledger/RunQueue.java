@@ -53,14 +53,14 @@ final class RunQueue {
     }
 
     /**
-     * Whether the archive must now be read afresh, for all audits that wait. One that is under way ends first, or
-     * audits on a short timer would restart each other for ever.
+     * Starts all audits that wait, and returns whether the whole archive must be read afresh for them. One that is under way
+     * ends first, or audits on a short timer would restart each other for ever.
      */
     boolean startsAudit() {
         boolean due = waiting.headMap(auditedRun, true).values().stream().noneMatch(Run::afresh)
                 && waiting.values().stream().anyMatch(Run::afresh);
         auditedRun = due ? lastRun() : auditedRun;
-        return due;
+        return due && waiting.values().stream().anyMatch(Run::outdatesScans);
     }
 
     void withdrawReleases(Predicate<Run> which) {

@@ -30,6 +30,7 @@ import shardproof.workstore.Scratch;
  * @param shards those whose compared rows it holds, ascending
  * @param keySums a word for each of those shards: what the file has added to its {@link Summary#keySum}
  * @param sums the digest of its rows in each of those shards, or nothing if a row is misplaced
+ * @param tenants the same by tenant, if {@link FileTenants} has kept up
  * @param misplaced the first of its misplaced keys
  * @param deferredFault a fault that kept no row from being compared
  * @param warnings what misleads some engine, but refuses nothing
@@ -40,6 +41,7 @@ public record FileRecord(
         List<Integer> shards,
         ByteBuffer keySums,
         ByteBuffer sums,
+        ByteBuffer tenants,
         FileCells cells,
         BlockChecksums checksums,
         List<MisplacedKey> misplaced,
@@ -54,6 +56,7 @@ public record FileRecord(
                 serial,
                 sound,
                 List.of(),
+                ByteBuffer.allocate(0),
                 ByteBuffer.allocate(0),
                 ByteBuffer.allocate(0),
                 FileCells.EMPTY,
@@ -72,6 +75,7 @@ public record FileRecord(
                 List.of(),
                 ByteBuffer.allocate(0),
                 ByteBuffer.allocate(0),
+                ByteBuffer.allocate(0),
                 FileCells.EMPTY,
                 checksums,
                 List.of(),
@@ -82,7 +86,18 @@ public record FileRecord(
 
     public FileRecord with(LeftOutRows other) {
         return new FileRecord(
-                serial, sound, shards, keySums, sums, cells, checksums, misplaced, deferredFault, other, warnings);
+                serial,
+                sound,
+                shards,
+                keySums,
+                sums,
+                tenants,
+                cells,
+                checksums,
+                misplaced,
+                deferredFault,
+                other,
+                warnings);
     }
 
     public FileRecord withWarnings(Collection<Flaw> flaws) {
@@ -92,6 +107,7 @@ public record FileRecord(
                 shards,
                 keySums,
                 sums,
+                tenants,
                 cells,
                 checksums,
                 misplaced,
@@ -121,7 +137,7 @@ public record FileRecord(
         writeList(records, out, file -> {
             out.count(file.serial).count(file.sound ? 1 : 0);
             writeList(file.shards, out, shard -> out.count(shard));
-            out.sized(file.keySums).sized(file.sums);
+            out.sized(file.keySums).sized(file.sums).sized(file.tenants);
             out.count(file.cells.detail().ordinal()).sized(file.cells.stored());
             out.sized(file.checksums.stored());
             writeList(file.misplaced, out, key -> key.write(out));
@@ -144,6 +160,7 @@ public record FileRecord(
                         Packer.readInt(in),
                         Packer.readInt(in) == 1,
                         readList(in, () -> Packer.readInt(in)),
+                        Packer.readSized(in),
                         Packer.readSized(in),
                         Packer.readSized(in),
                         new FileCells(FileCells.Detail.values()[Packer.readInt(in)], Packer.readSized(in)),

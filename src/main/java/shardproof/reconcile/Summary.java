@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -25,8 +26,8 @@ import shardproof.workstore.Block;
 import shardproof.workstore.Scratch;
 
 /**
- * What some files add up to, shard by shard: the bucket digests, the {@link #keySum}, the {@link DifferenceTable}, the first misplaced keys
- * and, for a live archive, the files themselves. Stored, it is one block a shard, whose id is the shard.
+ * What some files add up to, shard by shard: the bucket digests, the {@link #keySum}, the {@link DifferenceTable}, the first misplaced keys,
+ * an archive's rows by tenant and, for a live archive, the files themselves. Stored, it is one block a shard, whose id is the shard.
  */
 public final class Summary {
     /** A file with no more cells than this always keeps its digests in its record. See also {@link SpareDigests}. */
@@ -68,6 +69,7 @@ public final class Summary {
     private final @Nullable SpareDigests spare;
     private final BitSet fileShards = new BitSet();
     private final Set<MisplacedKey> fileMisplaced = new LinkedHashSet<>();
+    private @Nullable FileTenants fileTenants;
     private boolean fileHasMisplaced;
     private int misplacedRoom = MOST_MISPLACED_KEYS;
     private long digestRoomBytes = CHUNK_DIGEST_BYTES;
@@ -81,6 +83,7 @@ public final class Summary {
         DifferenceTable table = new DifferenceTable(tableBits);
         final Set<MisplacedKey> misplaced = new LinkedHashSet<>();
         final List<ByteBuffer> pages = new ArrayList<>();
+        final ShardTenants tenants = new ShardTenants();
         Digest files = Digest.EMPTY;
         long keySum;
 
@@ -149,6 +152,11 @@ public final class Summary {
         return Math.min(3 * storedBytes + 2 * digests, MOST_SHARD_BYTES);
     }
 
+    /** Has each file's record split its rows by this column of the key, as far as that is cheap. */
+    public void splitByTenant(int keyColumn) {
+        fileTenants = new FileTenants(keyColumn);
+    }
+
     /** Begins a file. If it {@code mayFail} halfway, all its cells are tracked, so that its rows can be subtracted. */
     public void beginFile(long bytes, boolean mayFail) {
         fileDigests = Math.clamp(
@@ -163,6 +171,9 @@ public final class Summary {
 
     public void add(RowBatch batch) {
         digests.add(batch);
+        if (fileTenants != null) {
+            fileTenants.add(batch);
+        }
         int[] cells = batch.cells();
         long[] hashes = batch.hashes();
         long[] fingerprints = batch.keyFingerprints();
@@ -227,6 +238,7 @@ public final class Summary {
                 fileShards.stream().boxed().toList(),
                 keySums.content(),
                 sums.content(),
+                fileTenants == null ? ByteBuffer.allocate(0) : fileTenants.endFile(),
                 cells,
                 checksums,
                 List.copyOf(fileMisplaced),
@@ -305,6 +317,23 @@ public final class Summary {
         shard(shard).files = shard(shard).files.plus(digest);
     }
 
+    /** Notes the tenants of all of a scan's files, unless a record lacks them. */
+    public void addTenants(List<FileRecord> records) {
+        boolean whole = records.stream()
+                .allMatch(file -> file.shards().isEmpty() || file.tenants().hasRemaining());
+        if (whole) {
+            records.forEach(file -> FileTenants.forEach(
+                    file.tenants(), (tally, number) -> shard(number).tenants.add(tally)));
+        }
+    }
+
+    /** Empty unless the tenants that it has give all rows of the shard. */
+    public Optional<Tally> tallyOf(int shard, Digest rows) {
+        var tally = new Tally();
+        tally.add(shard(shard).tenants.content(), false);
+        return Optional.of(tally).filter(_ -> tally.total().equals(rows));
+    }
+
     /** Adds a stored shard. */
     public void add(Block block) {
         ByteBuffer stored = block.content().duplicate();
@@ -317,6 +346,7 @@ public final class Summary {
         shard.pages.addAll(
                 FileRecord.readList(stored, () -> ByteBuffer.wrap(Packer.toArray(Packer.readSized(stored)))));
         shard.files = shard.files.plus(Packer.readDigest(stored));
+        shard.tenants.add(Packer.readSized(stored));
     }
 
     /** Hands over what a scan keeps of each file. That block precedes the shards'. */
@@ -350,7 +380,7 @@ public final class Summary {
                 shard.table.write(bits, out);
                 FileRecord.writeList(List.copyOf(shard.misplaced), out, key -> key.write(out));
                 FileRecord.writeList(shard.pages, out, out::sized);
-                out.digest(shard.files);
+                out.digest(shard.files).sized(shard.tenants.content());
                 sink.accept(new Block(number, out.content()));
             }
         }

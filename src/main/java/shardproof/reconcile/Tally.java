@@ -15,6 +15,8 @@ import java.util.Objects;
 import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
+import shardproof.row.Encoding;
+import shardproof.scan.RowBatch;
 
 /**
  * A digest that is split by tenant, which is a value of the shard column. Its sums are secret, so it is stored encrypted
@@ -28,6 +30,15 @@ public final class Tally {
 
     /** By canonical encoding. No digest is empty. */
     private final Map<ByteBuffer, Digest> byTenant = new HashMap<>();
+
+    /** The encoding of one column of a key. */
+    public static byte[] tenantIn(byte[] key, int keyColumn) {
+        int start = 0;
+        for (int column = 0; column < keyColumn; column++) {
+            start += Encoding.length(key, start);
+        }
+        return Arrays.copyOfRange(key, start, start + Encoding.length(key, start));
+    }
 
     public void add(byte[] tenant, Digest rows) {
         byTenant.compute(ByteBuffer.wrap(tenant), (_, known) -> {
@@ -44,6 +55,18 @@ public final class Tally {
             var rows = new Digest(stored.getLong(), stored.getLong(), stored.getLong());
             add(tenant, subtract ? Digest.EMPTY.minus(rows) : rows);
         }
+    }
+
+    /** Of a batch's rows from {@code first} to before {@code end}. */
+    public static Digest digestOf(RowBatch batch, int first, int end) {
+        long[] hashes = batch.hashes();
+        long high = 0;
+        long low = 0;
+        for (int row = first; row < end; row++) {
+            high += hashes[2 * row + 1] + Digest.carry(low, hashes[2 * row]);
+            low += hashes[2 * row];
+        }
+        return new Digest(end - first, high, low);
     }
 
     public Digest of(byte[] tenant) {

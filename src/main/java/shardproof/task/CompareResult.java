@@ -44,8 +44,13 @@ public sealed interface CompareResult extends Result {
         }
     }
 
+    /** {@code tally} names the archive's rows by tenant in the evidence, if all its scans have split them. */
     @JsonTypeName("compared")
-    record Compared(Comparison comparison) implements CompareResult {
+    record Compared(Comparison comparison, @Nullable String tally) implements CompareResult {
+        public Compared(Comparison comparison) {
+            this(comparison, null);
+        }
+
         @Override
         public Stream<String> objects() {
             return comparison.attempts().stream().map(attempt -> attempt.leads().sha256());

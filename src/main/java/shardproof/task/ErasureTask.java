@@ -26,6 +26,10 @@ public sealed interface ErasureTask<R extends Result> extends ProofTask<R> {
     record SumTenants(List<Stored> scans, ProofTask.Pick pick, List<Integer> shards, boolean byFile)
             implements ErasureTask<TenantSums>, Kept<TenantSums> {}
 
+    /** Adds up some parts of {@link TenantSums} into one. */
+    @JsonTypeName("merge-tenants")
+    record MergeTenants(List<Ref> parts) implements ErasureTask<TenantSums> {}
+
     /** Stores the entries of the rows that a selection picks, hashed with {@code key}. */
     @JsonTypeName("list-selected")
     record ListSelected(List<Stored> scans, ProofTask.Reading reading, StoredSelector selection, String key)
@@ -88,9 +92,15 @@ public sealed interface ErasureTask<R extends Result> extends ProofTask<R> {
      * One shard's tally, as a sum of parts.
      *
      * @param base a tally in the evidence
+     * @param summaries those of an archive, whose tenants count in the place of a base
      * @param plus like {@code minus}, the parts of some {@link TenantSums}
      */
-    record Addends(int shard, String hashKey, @Nullable String base, List<Ref> plus, List<Ref> minus) {
+    record Addends(
+            int shard, String hashKey, @Nullable String base, List<Ref> summaries, List<Ref> plus, List<Ref> minus) {
+        public Addends(int shard, String hashKey, @Nullable String base, List<Ref> plus, List<Ref> minus) {
+            this(shard, hashKey, base, List.of(), plus, minus);
+        }
+
         @Override
         public String toString() {
             return "tally of shard " + shard;

@@ -58,9 +58,10 @@ class AcceptedTenantsTest extends OnErasures {
     }
 
     @Test
-    void beforeTheFirstAuditTheirFoldersTellTheTenantsApart() throws Exception {
+    void withoutATallyTheirFoldersTellTheTenantsApart() throws Exception {
         site.writeBoth(6, Row.all(6));
         releaseAll();
+        site.loseTallies();
         site.delete(archive(3));
         site.write(archive(6), Row.range(6, 1, 1));
 
@@ -76,6 +77,7 @@ class AcceptedTenantsTest extends OnErasures {
     @ValueSource(strings = {"deleted", "altered", "manifest lost"})
     void unlessAnotherTenantMayHaveLostARowToo(String other) throws Exception {
         releaseAll();
+        site.loseTallies();
         site.delete(archive(3));
         switch (other) {
             case "deleted" -> site.delete(archive(0));

@@ -7,6 +7,7 @@ import static shardproof.control.Site.source;
 import static shardproof.control.Site.verdicts;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -165,7 +166,13 @@ class DisguisedArchiveTest extends OnSite {
             default -> {}
         }
         boolean sound = fault.equals("nothing");
+        // The gate reads an unchanged file only if the catalog cannot be had. The first job's next run finds its scans
+        // again.
+        site.move("state/work/scratch", "away");
+        Files.createDirectories(site.path("state/work/scratch"));
         assertThat(site.fetch(0).code()).isEqualTo(sound ? null : Code.RELEASED_ROWS_AT_RISK);
+        site.delete("state/work/scratch");
+        site.move("away", "state/work/scratch");
 
         assertThat(verdicts(site.verifyAs(Site.JOB)).get(1) == Verdict.VERIFIED).isEqualTo(sound);
         assertThat(site.release(1, null).code() == null).isEqualTo(sound);

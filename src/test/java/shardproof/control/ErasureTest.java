@@ -290,6 +290,7 @@ class ErasureTest extends OnErasures {
     @Test
     void withoutATallyOnlyAWholeShardCanBeAccepted() throws Exception {
         releaseAll();
+        site.loseTallies();
         site.move(archive(0), archive(0) + "-compacted");
         site.delete(archive(3));
         site.write("archive/workspace=1/stray.parquet", Row.range(1, 9, 9));

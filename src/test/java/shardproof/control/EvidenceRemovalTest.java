@@ -60,6 +60,7 @@ class EvidenceRemovalTest extends OnSite {
         assertThat(stored())
                 .doesNotContain(first.substring(Manifest.PREFIX.length()))
                 .isEqualTo(inHistory());
+        assertThat(site.tallies()).hasSize(Site.SHARDS);
     }
 
     @Test
@@ -112,12 +113,14 @@ class EvidenceRemovalTest extends OnSite {
     @ValueSource(booleans = {false, true})
     void pagesThatAreReleasedDuringTheirRemovalStayReadable(boolean dies) throws IOException {
         site.verify();
+        site.loseTallies();
         // One batch has the four nodes, and then the four pages.
         site.store.once(WatchedStore.Moment.BEFORE_DELETE, "/evidence/", 5, () -> site.verifyAndRelease());
         if (dies) {
             var closed = new CompletableFuture<Void>();
-            // The run in between deletes the list of what was unused, and three pages follow.
-            site.store.once(WatchedStore.Moment.BEFORE_DELETE, "/evidence/", 9, () -> {
+            // The run in between deletes the copies of three tallies and the list of what was unused. Three pages
+            // follow.
+            site.store.once(WatchedStore.Moment.BEFORE_DELETE, "/evidence/", 12, () -> {
                 site.close();
                 closed.complete(null);
                 throw new IOException("the process has died");
@@ -229,9 +232,12 @@ class EvidenceRemovalTest extends OnSite {
         assertThat(stored()).isEqualTo(before);
     }
 
+    /** All but the tallies. */
     private Set<String> stored() throws IOException {
+        List<Path> tallies = site.tallies();
         try (Stream<Path> files = Files.list(site.path(EVIDENCE))) {
-            return new TreeSet<>(files.map(file -> file.getFileName().toString())
+            return new TreeSet<>(files.filter(not(tallies::contains))
+                    .map(file -> file.getFileName().toString())
                     .filter(Sha256::isHex)
                     .toList());
         }

@@ -13,10 +13,9 @@ import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
 import shardproof.reconcile.Verdict;
 
-/** Sound acts and archives that are still refused. */
+/** Sound acts and archives that have been refused. Those that still are have the mark of a known bug. */
 class OpenErasureRefusalsTest extends OnErasures {
     @Test
-    @KnownBug("before the first audit, nothing tells a tenant's loss from that of others in the same file")
     void aTenantThatSharedItsFileIsAcceptedBeforeTheFirstAudit() throws Exception {
         site.write("job.yaml", Site.JOB.replace("workspace={workspace}/", ""));
         compact(Row.all(3));

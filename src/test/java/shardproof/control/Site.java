@@ -172,6 +172,23 @@ final class Site implements AutoCloseable {
         }
     }
 
+    /** Those in the evidence. */
+    List<Path> tallies() throws IOException {
+        List<Path> tallies = new ArrayList<>();
+        for (Path file : filesBelow("state/work/evidence")) {
+            if (Files.readString(file, StandardCharsets.ISO_8859_1).startsWith("shardproof-tally")) {
+                tallies.add(file);
+            }
+        }
+        return tallies;
+    }
+
+    void loseTallies() throws IOException {
+        for (Path tally : tallies()) {
+            Files.delete(tally);
+        }
+    }
+
     /** The input files that were read since the last call, once for each read. */
     List<String> takeReads() {
         return store.takeReads().stream()

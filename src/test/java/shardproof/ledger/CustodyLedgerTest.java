@@ -426,7 +426,8 @@ class CustodyLedgerTest {
                 shards,
                 List.of(),
                 List.of(),
-                Map.of());
+                Map.of(),
+                null);
         test.apply(new CustodyCommand.RecordAudit(NAME, report, Proofs.NONE, null));
     }
 

@@ -223,6 +223,7 @@ class AuditRuleTest {
                 List.of(shards),
                 List.of(),
                 List.of(),
-                Map.of());
+                Map.of(),
+                null);
     }
 }

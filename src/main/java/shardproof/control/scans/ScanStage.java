@@ -226,9 +226,20 @@ public record ScanStage(
     }
 
     /** Under {@link Source#NONE} it only adds up the archive's rows. */
+    public CompletableFuture<Comparison> compare(int shard, Source source, Archive archive) {
+        return compared(shard, source, archive).thenApply(CompareResult.Compared::comparison);
+    }
+
+    /** Whether the archive's summaries have all of the shard's rows by tenant. */
+    public CompletableFuture<Boolean> hasTenants(int shard, Archive archive) {
+        return shard >= session.job.shardCount()
+                ? CompletableFuture.completedFuture(false)
+                : compared(shard, Source.NONE, archive).thenApply(found -> found.tally() != null);
+    }
+
     @SuppressWarnings(
             "ReferenceEquality") // A source that was read and is empty has the same parts, and needs its drill-down.
-    public CompletableFuture<Comparison> compare(int shard, Source source, Archive archive) {
+    private CompletableFuture<CompareResult.Compared> compared(int shard, Source source, Archive archive) {
         CompareTask.Compare task = new CompareTask.Compare(
                 shard,
                 source.summaries(),
@@ -237,7 +248,7 @@ public record ScanStage(
                 source.repeated(),
                 session.job.offenderCap(),
                 source == Source.NONE);
-        return failures.watch(session.run(shard, task, task)).thenApply(CompareResult.Compared::comparison);
+        return failures.watch(session.run(shard, task, task));
     }
 
     /** For a live archive, stores the manifest pages of exactly those files that hold a shard's rows. */

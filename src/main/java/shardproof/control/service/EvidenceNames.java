@@ -20,6 +20,7 @@ import shardproof.rules.ShardState;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Provable;
+import shardproof.task.CompareResult;
 import shardproof.task.ManifestResult;
 import shardproof.task.ProofSums;
 import shardproof.task.ScanResult;
@@ -122,6 +123,8 @@ public record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<Str
             when !(liveArchive && kept.owner() == FileRole.ARCHIVE) ->
                 pages.add(outcome.scan().page());
             case ManifestResult.Paged paged -> paged.objects().forEach(pages::add);
+            case CompareResult.Compared compared ->
+                Stream.ofNullable(compared.tally()).forEach(pages::add);
             case ProofSums sums -> sums.objects().forEach(pages::add);
             case ManifestResult.Sealed sealed -> archiveNodes.add(sealed.sha256());
             default -> {}

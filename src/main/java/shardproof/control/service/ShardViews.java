@@ -124,6 +124,7 @@ public final class ShardViews {
                 report.id(),
                 report.by(),
                 report.at(),
+                report.oldestRead(),
                 report.archivePath(),
                 report.archiveAt(),
                 report.passed(),

@@ -59,6 +59,11 @@ final class EarlierScans {
                     stamp, scans.stream().map(Known::segment).toList());
         }
 
+        /** A time since which every file that it may skip has been read. */
+        long readAtMillis() {
+            return scans.stream().mapToLong(Known::readAtMillis).min().orElse(Long.MAX_VALUE);
+        }
+
         /** A task may wait for hours, and a finding in that time has not reached it. Nor has this offer, if an earlier leader sent it. */
         boolean stillCovers(ScanResult.Scanned result) {
             String doubts = result.extents() == null ? null : result.extents().doubts();
@@ -69,7 +74,7 @@ final class EarlierScans {
     }
 
     /** {@code work} is held so that the ledger need not load it again for each look at the scan. */
-    private record Known(String job, String id, Segment segment, FinishedWork work) {}
+    private record Known(String job, String id, Segment segment, long readAtMillis, FinishedWork work) {}
 
     /** Has each job's scans by their first paths. */
     private record Index(ExtentStamp stamp, List<NavigableMap<String, Known>> byJob) {}
@@ -159,7 +164,9 @@ final class EarlierScans {
             if (kept.result() instanceof ScanResult.Scanned scan
                     && SkipRule.believes(stamp, scan, reading)
                     && (listed == null || listed.contains(scan.chunk()))) {
-                byFirst.put(scan.chunk().span().first(), new Known(name, id, Segment.of(job.context(), scan), work));
+                byFirst.put(
+                        scan.chunk().span().first(),
+                        new Known(name, id, Segment.of(job.context(), scan), kept.readAtMillis(), work));
             }
         });
         return ImmutableSortedMap.copyOf(byFirst);

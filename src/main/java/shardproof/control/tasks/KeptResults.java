@@ -65,9 +65,19 @@ final class KeptResults {
 
     @Nullable
     Result find(String id) {
-        KeptResult kept = uncommitted.get(id);
-        kept = kept != null ? kept : ledger.result(job, id);
+        KeptResult kept = kept(id);
         return kept == null ? null : kept.result();
+    }
+
+    /** See {@link KeptResult#readAtMillis}. */
+    long readAtMillis(String id) {
+        KeptResult kept = kept(id);
+        return kept == null ? 0 : kept.readAtMillis();
+    }
+
+    private @Nullable KeptResult kept(String id) {
+        KeptResult kept = uncommitted.get(id);
+        return kept != null ? kept : ledger.result(job, id);
     }
 
     /** Tells on any thread whether a task has its result. It may miss one that is kept after this call. */

@@ -1,5 +1,8 @@
 package shardproof.control.tasks;
 
+import com.google.common.primitives.Longs;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,9 +25,13 @@ import shardproof.common.Refusal;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.job.FileRole;
+import shardproof.ledger.Command;
 import shardproof.ledger.JobState;
 import shardproof.ledger.KeptResult;
+import shardproof.ledger.Run;
+import shardproof.ledger.TaskCommand;
 import shardproof.manifest.Span;
+import shardproof.rules.RereadRule;
 import shardproof.task.Chunk;
 import shardproof.task.JobContext;
 import shardproof.task.Result;
@@ -58,6 +66,9 @@ public final class ScanCache {
     private final Map<String, Flight> flights = new HashMap<>();
     private final Set<String> checkedPages = new HashSet<>();
 
+    /** By first path, the pages of the scans that this run has forgotten for their age. */
+    private final Map<String, String> rereadPages = new HashMap<>();
+
     private BiConsumer<Chunk, Refusal> onFinding = (_, _) -> {};
     private boolean anyScannedAhead;
 
@@ -70,12 +81,14 @@ public final class ScanCache {
     private static final class Flight {
         final String taskId;
         final Chunk chunk;
+        final long readAtMillis;
         boolean overtaken;
 
         /** Whether one of its own attempts has met a bad file, which another may have read earlier. */
         boolean faulted;
 
-        Flight(String taskId, Chunk chunk) {
+        Flight(String taskId, Chunk chunk, long readAtMillis) {
+            this.readAtMillis = readAtMillis;
             this.taskId = taskId;
             this.chunk = chunk;
         }
@@ -101,6 +114,7 @@ public final class ScanCache {
 
     public void beginRun() {
         contradicted.clear();
+        rereadPages.clear();
         earlier.refresh();
     }
 
@@ -152,7 +166,11 @@ public final class ScanCache {
                 offer == null ? null : offer.skipping());
         String id = id(chunk);
         Flight flight = flights.computeIfAbsent(
-                id, _ -> new Flight(again ? session.environment.randomId() : taskId(id, chunk), chunk));
+                id,
+                _ -> new Flight(
+                        again ? session.environment.randomId() : taskId(id, chunk),
+                        chunk,
+                        readAtMillis(chunk, base, offer)));
         return session.tasks
                 .runOnce(
                         flight.taskId,
@@ -175,6 +193,50 @@ public final class ScanCache {
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof Overtaken
                         ? scanAgain(files)
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /** A file that is inherited or skipped keeps its time. An earlier leader may have begun the task, but not before its run. */
+    private long readAtMillis(Chunk chunk, @Nullable Kept base, EarlierScans.@Nullable Offer offer) {
+        if (chunk.owner() != FileRole.ARCHIVE) {
+            return 0;
+        }
+        SortedMap<Long, Run> runs = Objects.requireNonNullElse(session.ledger.find(session.job.name()), state)
+                .readyRuns();
+        Command.Stamp since = runs.isEmpty()
+                ? session.environment.stamp("")
+                : runs.lastEntry().getValue().stamp();
+        return Longs.min(
+                Instant.parse(since.at()).toEpochMilli(),
+                base == null ? Long.MAX_VALUE : results.readAtMillis(base.id()),
+                offer == null ? Long.MAX_VALUE : offer.readAtMillis());
+    }
+
+    /** A time since which all files of these scans have been read; {@code latest} if that is earlier. */
+    public Instant oldestRead(List<ScanResult.Scanned> scans, Instant latest) {
+        return Instant.ofEpochMilli(scans.stream()
+                .mapToLong(scan -> results.readAtMillis(keptId(scan)))
+                .reduce(latest.toEpochMilli(), Math::min));
+    }
+
+    /** Forgets the archive's scans that a {@link RereadRule} chooses, so that the next round reads their files. */
+    public CompletableFuture<Void> reread(double share, Instant since) {
+        return session.settle().thenCompose(settled -> {
+            Map<String, ScanResult.Scanned> scans = new HashMap<>();
+            List<RereadRule.Read> reads = new ArrayList<>();
+            session.ledger.results(session.job.name()).forEach((id, kept) -> {
+                if (kept.owner() == FileRole.ARCHIVE
+                        && kept.result() instanceof ScanResult.ScanOutcome outcome
+                        && isCurrent(id, outcome.scan())) {
+                    scans.put(id, outcome.scan());
+                    reads.add(new RereadRule.Read(id, outcome.scan().chunk().bytes(), kept.readAtMillis()));
+                }
+            });
+            List<String> due = RereadRule.due(reads, share, since.toEpochMilli());
+            due.stream()
+                    .map(id -> Objects.requireNonNull(scans.get(id)))
+                    .forEach(scan -> rereadPages.put(scan.chunk().span().first(), scan.page()));
+            return session.commit(due, part -> new TaskCommand.Forget(session.job.name(), part, List.of()));
+        });
     }
 
     /** A task from before a finding may still report, even to a later leader, so those after it have other ids. */
@@ -214,7 +276,7 @@ public final class ScanCache {
         }
         // A faulty file may be sound at the next try, so a partial scan never stands in for its task.
         if (!flight.overtaken && outcome instanceof ScanResult.Scanned scan) {
-            results.keep(keptId(scan), new KeptResult(scan.chunk().owner(), scan));
+            results.keep(keptId(scan), new KeptResult(scan.chunk().owner(), scan, flight.readAtMillis));
         }
     }
 
@@ -346,7 +408,9 @@ public final class ScanCache {
         String id = outcome instanceof ScanResult.Partial ? partialId(scan) : keptId(scan);
         if (outcome instanceof ScanResult.Partial partial) {
             if (!flight.overtaken) {
-                results.keep(id, new KeptResult(owner, new ScanResult.Partial(scan, List.of(), List.of())));
+                results.keep(
+                        id,
+                        new KeptResult(owner, new ScanResult.Partial(scan, List.of(), List.of()), flight.readAtMillis));
             }
             report(scan.chunk(), ScanRefusals.refusals(session.job, List.of(partial)));
         } else if (scan.otherContent() != null) {
@@ -396,7 +460,7 @@ public final class ScanCache {
                 : null;
         return id != null && results.find(id) instanceof ScanResult.Scanned scan && !isCurrent(id, scan)
                 ? scan.page()
-                : null;
+                : rereadPages.get(chunk.span().first());
     }
 
     private NavigableMap<String, String> latest(int owner) {

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -130,7 +131,8 @@ public final class Verification {
         }
         return Futures.done()
                 .thenRun(() -> session.places.begin(runs))
-                .thenCompose(begun -> surveyTables())
+                .thenCompose(begun -> forgetOldestReads())
+                .thenCompose(forgotten -> surveyTables())
                 .thenCompose(surveyed -> round(() -> session.manifests
                         .vouchesFor(afresh ? List.of() : scope())
                         .thenCompose(this::findReviews)))
@@ -175,6 +177,15 @@ public final class Verification {
                 note,
                 faults.stream().map(Refusal::reason).toList(),
                 note == null && mayRepeat ? Command.Finish.generationsOf(state.shards()) : null));
+    }
+
+    private CompletableFuture<Void> forgetOldestReads() {
+        return Futures.inTurn(
+                List.copyOf(runs),
+                run -> run.audit() == null || run.audit().reread() == null
+                        ? Futures.done()
+                        : session.scans.reread(
+                                run.audit().reread(), Instant.parse(run.stamp().at())));
     }
 
     private CompletableFuture<Void> surveyTables() {

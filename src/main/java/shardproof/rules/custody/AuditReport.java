@@ -23,6 +23,7 @@ import shardproof.reconcile.Verdict;
  * @param warnings what it could not find out, although that fails no audit
  * @param erasures those that are still open
  * @param damage by shard, the name in the evidence of the list of its damaged tenants
+ * @param oldestRead since when all files have been read, if the audit has read only a share of them
  * @param onlyRetired whether all its shards were retired, so that it compared nothing. Earlier versions did not record this.
  */
 public record AuditReport(
@@ -39,6 +40,7 @@ public record AuditReport(
         List<String> warnings,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Open> erasures,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, String> damage,
+        @Nullable String oldestRead,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean onlyRetired) {
 
     public AuditReport {
@@ -63,7 +65,8 @@ public record AuditReport(
             List<Finding> shards,
             List<String> warnings,
             List<Open> erasures,
-            Map<Integer, String> damage) {
+            Map<Integer, String> damage,
+            @Nullable String oldestRead) {
         this(
                 id,
                 by,
@@ -78,6 +81,7 @@ public record AuditReport(
                 warnings,
                 erasures,
                 damage,
+                oldestRead,
                 !shards.isEmpty() && shards.stream().allMatch(Finding::isRetired));
     }
 
@@ -140,7 +144,8 @@ public record AuditReport(
                 left,
                 warnings,
                 List.of(),
-                damage);
+                damage,
+                oldestRead);
     }
 
     /** Such an audit has neither passed nor failed. */
@@ -150,6 +155,11 @@ public record AuditReport(
 
     public boolean passed() {
         return !comparedNothing() && shards.stream().allMatch(Finding::passes);
+    }
+
+    /** Rot in a file that it has not read would go unnoticed, so it vouches for no later time than its oldest read. */
+    public String vouchesSince() {
+        return Objects.requireNonNullElse(oldestRead, startedAt);
     }
 
     /** Whether it shows that the kept job's own archive held all that it owed when the audit started. */

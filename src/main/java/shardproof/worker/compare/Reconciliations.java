@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -19,6 +20,7 @@ import shardproof.manifest.Page;
 import shardproof.manifest.Pages;
 import shardproof.manifest.Span;
 import shardproof.reconcile.Comparer;
+import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Join;
 import shardproof.reconcile.Leads;
@@ -28,6 +30,7 @@ import shardproof.reconcile.RunWriter;
 import shardproof.reconcile.SecondTables;
 import shardproof.reconcile.Side;
 import shardproof.reconcile.Summary;
+import shardproof.reconcile.Tally;
 import shardproof.reconcile.Uniqueness;
 import shardproof.row.Column;
 import shardproof.row.Values;
@@ -126,9 +129,22 @@ public record Reconciliations(TaskContext context, Scratch scratch, EvidenceStor
 
     CompareResult.Compared compare(CompareTask.Compare task) throws IOException {
         List<Long> repeated = Uniqueness.readRepeated(scratch, task.repeated());
-        Comparer comparer = comparer(task.shard(), task.source(), task.archive(), task.cap());
-        return new CompareResult.Compared(
-                task.sumsOnly() ? comparer.sum(task.repeats()) : comparer.compare(task.repeats(), repeated, scratch));
+        int shard = task.shard();
+        Summary archive = sum(scratch.openShared(task.archive()), shard, shard);
+        var comparer = new Comparer(shard, task.cap(), sum(scratch.open(task.source()), shard, shard), archive);
+        Comparison found =
+                task.sumsOnly() ? comparer.sum(task.repeats()) : comparer.compare(task.repeats(), repeated, scratch);
+        Tally tally = archive.tallyOf(shard, found.archive()).orElse(null);
+        return new CompareResult.Compared(found, tally == null ? null : evidence.put(tally.seal(context.hashKey())));
+    }
+
+    /** Empty if the summaries lack some of the shard's tenants. */
+    public Optional<Tally> tallyOf(int shard, List<Ref> summaries) throws IOException {
+        if (summaries.isEmpty()) {
+            return Optional.of(new Tally());
+        }
+        Summary sum = sum(scratch.openShared(summaries), shard, shard);
+        return sum.tallyOf(shard, sum.digestOf(shard));
     }
 
     Comparer comparer(int shard, List<Ref> source, List<Ref> archive, int cap) throws IOException {

@@ -11,6 +11,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ import shardproof.task.ProofTask;
 import shardproof.task.Result;
 import shardproof.task.SelectedSums;
 import shardproof.task.TenantSums;
+import shardproof.worker.compare.Reconciliations;
 import shardproof.worker.listing.Lister;
 import shardproof.worker.manifest.ArchiveListing;
 import shardproof.worker.manifest.Manifests;
@@ -57,6 +60,7 @@ record ErasureRunner(TaskContext context, TaskStores stores, InputReader reader)
             case ErasureTask.ListAccepted task -> new ListRunner(context, stores, reader).run(task);
             case ErasureTask.StoreList task -> new ListRunner(context, stores, reader).run(task);
             case ErasureTask.SumTenants task -> sum(task);
+            case ErasureTask.MergeTenants task -> merge(task.parts());
             case ErasureTask.StoreTally task -> {
                 Tally tally = tally(task.addends());
                 yield new Result.Named(
@@ -133,6 +137,19 @@ record ErasureRunner(TaskContext context, TaskStores stores, InputReader reader)
                                                             : new byte[0]))));
         }
         return tenants.store(stores.scratch());
+    }
+
+    private TenantSums merge(List<Ref> parts) throws IOException {
+        Scratch scratch = stores.scratch();
+        SortedMap<Integer, Tally> byShard = new TreeMap<>();
+        scratch.readAhead()
+                .forEach(
+                        parts,
+                        Ref::bytes,
+                        part -> scratch.load(part).read(0, Integer.MAX_VALUE),
+                        (_, blocks) -> blocks.forEach(block -> byShard.computeIfAbsent(block.id(), _ -> new Tally())
+                                .add(block.content(), false)));
+        return TenantDigests.store(byShard, Set.of(), scratch);
     }
 
     private ClosestTally compare(ErasureTask.CompareTallies task) throws IOException {
@@ -248,7 +265,9 @@ record ErasureRunner(TaskContext context, TaskStores stores, InputReader reader)
     /** Null if it has too many tenants, or its base is lost. */
     private @Nullable Tally tally(ErasureTask.Addends addends) throws IOException {
         Tally tally = addends.base() == null
-                ? new Tally()
+                ? new Reconciliations(context, stores.scratch(), stores.evidence())
+                        .tallyOf(addends.shard(), addends.summaries())
+                        .orElse(null)
                 : stores.evidence()
                         .find(addends.base())
                         .map(stored -> Tally.open(stored, keyOf(addends)))

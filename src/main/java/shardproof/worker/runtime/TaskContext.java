@@ -210,6 +210,10 @@ public final class TaskContext {
                 new EvidenceStore(workStore, writeProbe, context.workFolder()));
     }
 
+    public byte[] hashKey() {
+        return context.context().hashKeyBytes();
+    }
+
     public String jobId() {
         return context.context().id();
     }

@@ -74,6 +74,9 @@ public final class ChunkScan {
         skipped = new SkippedFiles(task.skipping());
         archive = task.chunk().owner() == FileRole.ARCHIVE;
         summary = context.newScanSummary(own);
+        if (archive) {
+            summary.splitByTenant(context.job.key().indexOf(context.job.shardColumn()));
+        }
         index = archive
                 ? new ArchiveIndex(stores.scratch(), context.budgetBytes / 2)
                 : new SourceIndex(stores.scratch(), context.budgetBytes);
@@ -260,7 +263,9 @@ public final class ChunkScan {
 
     private StoredSummary storeSummary(List<ScannedFile> all) throws IOException {
         try (Draft draft = context.newDraft(stores.scratch())) {
-            summary.writeFiles(all.stream().map(ScannedFile::record).toList(), draft::add);
+            List<FileRecord> records = all.stream().map(ScannedFile::record).toList();
+            summary.addTenants(records);
+            summary.writeFiles(records, draft::add);
             long checksum = summary.write(Math.max(TABLE_BYTES, summary.rows()), draft::add);
             return new StoredSummary(draft.store(), checksum);
         }

@@ -4,7 +4,6 @@ import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -16,7 +15,6 @@ import java.util.TreeSet;
 import shardproof.job.Job;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Tally;
-import shardproof.row.Encoding;
 import shardproof.scan.RowBatch;
 import shardproof.task.TenantSums;
 import shardproof.workstore.Block;
@@ -39,31 +37,24 @@ public final class TenantDigests {
 
     /** Appends the {@code mark} to each tenant. */
     public void add(RowBatch batch, boolean subtract, byte[] mark) {
-        long[] hashes = batch.hashes();
         for (int first = 0, end; first < batch.size(); first = end) {
             end = batch.endOfRun(keyColumn, first);
-            Digest rows = Digest.EMPTY;
-            for (int row = first; row < end; row++) {
-                rows = rows.plus(new Digest(1, hashes[2 * row + 1], hashes[2 * row]));
-            }
+            Digest rows = Tally.digestOf(batch, first, end);
             if (!crowded.contains(batch.ruleShard(first))) {
                 add(
                         batch.ruleShard(first),
-                        Bytes.concat(tenantIn(batch.key(first)), mark),
+                        Bytes.concat(Tally.tenantIn(batch.key(first), keyColumn), mark),
                         subtract ? Digest.EMPTY.minus(rows) : rows);
             }
         }
     }
 
-    private byte[] tenantIn(byte[] key) {
-        int start = 0;
-        for (int column = 0; column < keyColumn; column++) {
-            start += Encoding.length(key, start);
-        }
-        return Arrays.copyOfRange(key, start, start + Encoding.length(key, start));
+    public TenantSums store(Scratch scratch) throws IOException {
+        return store(byShard, crowded, scratch);
     }
 
-    public TenantSums store(Scratch scratch) throws IOException {
+    public static TenantSums store(SortedMap<Integer, Tally> byShard, Set<Integer> crowded, Scratch scratch)
+            throws IOException {
         List<Block> blocks = new ArrayList<>();
         byShard.forEach((shard, tally) -> blocks.add(new Block(shard, ByteBuffer.wrap(tally.bytes()))));
         return new TenantSums(blocks.isEmpty() ? List.of() : List.of(scratch.put(blocks)), crowded);

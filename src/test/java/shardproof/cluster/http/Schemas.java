@@ -31,6 +31,7 @@ final class Schemas {
             case "boolean", "Boolean" -> schema.put("type", "boolean");
             case "int", "Integer" -> schema.put("type", "integer").put("format", "int32");
             case "long", "Long" -> schema.put("type", "integer").put("format", "int64");
+            case "Double" -> schema.put("type", "number");
             default -> schema.put("$ref", "#/components/schemas/" + define(plain));
         };
     }

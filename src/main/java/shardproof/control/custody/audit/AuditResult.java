@@ -84,6 +84,7 @@ public final class AuditResult {
                         report.by(),
                         report.at(),
                         report.startedAt(),
+                        report.oldestRead(),
                         report.archivePath(),
                         report.archiveAt(),
                         report.keptUntil(),

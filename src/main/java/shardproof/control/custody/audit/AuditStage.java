@@ -3,6 +3,7 @@ package shardproof.control.custody.audit;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -207,7 +208,10 @@ public final class AuditStage {
                         ? List.of()
                         : Stream.concat(elsewhere().stream(), last.warnings()).toList(),
                 erasures,
-                tenants.damage());
+                tenants.damage(),
+                last == null || audit.reread() == null
+                        ? null
+                        : last.oldestRead(Instant.parse(run.stamp().at())).toString());
     }
 
     private Finding finding(int shard, Custody custody, boolean wholeJob, @Nullable String note) {

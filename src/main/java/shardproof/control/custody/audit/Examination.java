@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -83,6 +84,10 @@ final class Examination {
     /** The obligations as they were when the round began. */
     Custody custody() {
         return sides.listing().state().custody();
+    }
+
+    Instant oldestRead(Instant startedAt) {
+        return sides.session().scans.oldestRead(proofs.archive().scans().all(), startedAt);
     }
 
     TenantAudit tenants() {

@@ -109,16 +109,19 @@ final class Acceptance {
     private CompletableFuture<ScannedArchive> withInferredTallies(Map<String, Named> named) {
         var search = new TenantSearch(scanned.sides(), scanned.archive());
         Map<String, String> inferred = new HashMap<>();
-        List<Obligation> uncounted = custody.open().stream()
+        List<Obligation> whole = custody.open().stream()
                 .filter(owed -> named.containsKey(owed.id()) && !custody.isOutdated(owed))
-                .filter(owed -> custody.lineage(owed).stream()
-                        .allMatch(record -> record.remainder() == null && custody.tallyOf(record) == null))
+                .filter(owed -> custody.lineage(owed).stream().allMatch(record -> record.remainder() == null))
                 .toList();
         return Futures.each(
-                        uncounted,
-                        owed -> search.inferTally(
-                                        owed,
-                                        requireNonNull(named.get(owed.id())).tenants())
+                        whole,
+                        owed -> tallies.counted(custody.lineage(owed))
+                                .thenCompose(counted -> counted.isEmpty()
+                                        ? search.inferTally(
+                                                owed,
+                                                requireNonNull(named.get(owed.id()))
+                                                        .tenants())
+                                        : CompletableFuture.completedFuture(Optional.<String>empty()))
                                 .thenAccept(tally -> tally.ifPresent(name -> inferred.put(owed.rowsId(), name))))
                 .thenApply(done -> new ScannedArchive(
                         scanned.sides(),
@@ -369,7 +372,8 @@ final class Acceptance {
         List<ErasureTask.Addends> left =
                 shards.stream().map(shard -> requireNonNull(now.get(shard))).toList();
         List<ErasureTask.Addends> stored = left.stream()
-                .map(each -> new ErasureTask.Addends(each.shard(), each.hashKey(), null, each.plus(), List.of()))
+                .map(each -> new ErasureTask.Addends(
+                        each.shard(), each.hashKey(), null, each.summaries(), each.plus(), List.of()))
                 .toList();
         return rows.pendingIn(shards)
                 .thenCompose(resting -> new AcceptedTenants(scanned, accepted, total, owed, named)

@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,9 +37,13 @@ import shardproof.task.ScanResult;
 import shardproof.task.SelectedSums;
 import shardproof.task.Task;
 import shardproof.task.TenantSums;
+import shardproof.workstore.Ref;
 
 /** Builds tallies in the evidence, and holds an archive against them. Maps give their names by {@link Provable#rowsId}. */
 record Tallies(ScannedArchive scanned) {
+    /** A merge holds five times as much. */
+    private static final long MERGED_BYTES = 8 << 20;
+
     /** A remainder's tally follows from its parent's, without any read of the archive. */
     CompletableFuture<Map<String, String>> ofRemainders(Custody custody, List<ErasedRows.Made> made) {
         Map<String, String> tallies = new TreeMap<>();
@@ -67,6 +72,32 @@ record Tallies(ScannedArchive scanned) {
 
     /** The tallies of some shards as they are now, with the open erasures applied. One with too many tenants has none. */
     CompletableFuture<Map<Integer, ErasureTask.Addends>> ofArchive(List<Integer> shards, SelectedSums pending) {
+        Map<Integer, ErasureTask.Addends> all = new TreeMap<>();
+        return Futures.each(
+                        shards,
+                        shard -> scanned.sides()
+                                .hasTenants(shard, scanned.archive())
+                                .thenAccept(has -> {
+                                    if (has) {
+                                        all.put(
+                                                shard,
+                                                new ErasureTask.Addends(
+                                                        shard,
+                                                        scanned.job().context().hashKey(),
+                                                        null,
+                                                        scanned.archive().summariesOf(shard),
+                                                        List.of(),
+                                                        pending.tenants().parts()));
+                                    }
+                                }))
+                .thenCompose(known -> byReading(
+                        shards.stream().filter(shard -> !all.containsKey(shard)).toList(), pending))
+                .thenAccept(all::putAll)
+                .thenApply(done -> all);
+    }
+
+    /** For shards with files in which many tenants' rows are mixed. */
+    private CompletableFuture<Map<Integer, ErasureTask.Addends>> byReading(List<Integer> shards, SelectedSums pending) {
         if (shards.isEmpty()) {
             return completedFuture(Map.of());
         }
@@ -89,6 +120,7 @@ record Tallies(ScannedArchive scanned) {
                 .failures()
                 .all(Stream.concat(read, counted).toList())
                 .thenApply(TenantSums::of)
+                .thenCompose(sums -> shards.size() == 1 ? completedFuture(sums) : merged(sums))
                 .thenApply(sums -> Maps.toMap(
                         Iterables.filter(shards, shard -> !sums.crowded().contains(shard)),
                         shard -> new ErasureTask.Addends(
@@ -97,6 +129,29 @@ record Tallies(ScannedArchive scanned) {
                                 null,
                                 sums.parts(),
                                 pending.tenants().parts())));
+    }
+
+    /** Each shard's task opens every part, which would cost shards times scans. */
+    private CompletableFuture<TenantSums> merged(TenantSums sums) {
+        List<List<Ref>> groups = new ArrayList<>();
+        long room = 0;
+        for (Ref part : sums.parts()) {
+            if (groups.isEmpty() || room < part.bytes()) {
+                groups.add(new ArrayList<>());
+                room = MERGED_BYTES;
+            }
+            groups.getLast().add(part);
+            room -= part.bytes();
+        }
+        if (groups.size() == sums.parts().size()) {
+            return completedFuture(sums);
+        }
+        return Futures.each(
+                        groups,
+                        group -> group.size() == 1
+                                ? completedFuture(new TenantSums(group, Set.of()))
+                                : run(new ErasureTask.MergeTenants(group)))
+                .thenCompose(all -> merged(new TenantSums(TenantSums.of(all).parts(), sums.crowded())));
     }
 
     /** Adds the tally to {@code tallies}, if it is the record's. */

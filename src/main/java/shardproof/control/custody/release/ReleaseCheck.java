@@ -118,6 +118,7 @@ public final class ReleaseCheck {
                 .thenCompose(listing -> inspectFolder(listing)
                         .thenCompose(done -> findDeletable(listing))
                         .thenCompose(done -> custody.record(listing, this::grantable)))
+                .thenCompose(done -> GateTallies.keep(session, candidates.shards()))
                 .thenCompose(done -> databases.forgetSlices())
                 .thenCompose(done -> outcomes())
                 .thenCompose(databases::endAlarms)
