@@ -74,11 +74,11 @@ class ControlPlaneLoadTest {
 
         assertThat(load.figures.get("scans for a repair after the restart").intValue())
                 .isOne();
-        // Each of the two other archives has 42 pages, and is listed once, in five ranges.
+        // Each of the two other archives has 42 pages, and is listed once, in six ranges.
         int ofOthers = load.figures
                 .get("requests that list other jobs' archives for the wave's release")
                 .intValue();
-        assertThat(ofOthers).isEqualTo(2 * 61);
+        assertThat(ofOthers).isEqualTo(2 * 65);
         assertThat(load.figures
                                 .get("listing and probing requests for the wave's release")
                                 .intValue()
