@@ -89,6 +89,28 @@ class OrdinaryFilesTest {
     }
 
     @Test
+    void aClusterWarnsOnlyTheOriginsThatHaveTheValue(@TempDir Path root) throws Exception {
+        var site = new SqlSite(root.toRealPath());
+        for (String side : List.of("src/shard=", "arc/db=")) {
+            site.write(side + "0/a.parquet", "SELECT 1 AS id, DATE '2024-01-05' AS day");
+            site.write(side + "1/a.parquet", "SELECT 1 AS id, DATE '1582-10-10' AS day");
+        }
+        site.init().expect(0);
+        try {
+            Result result = Manual.bash("""
+                    shardproof cluster up --dir cluster --controls 1 --workers 1
+                    export SHARDPROOF_CREDENTIAL=$PWD/cluster/credentials/operator
+                    shardproof verify job.yaml --release --shards 0-1 --server=$(jq -r .servers cluster/cluster.json)
+                    """, site.root(), Map.of());
+            assertThat(site.job()).content().contains("rule: origin");
+            assertThat(result.expect(0).out())
+                    .containsSubsequence("October 1582", ": shard 1.", "2 VERIFIED; 2 released");
+        } finally {
+            Result.run("cluster", "down", "--dir", site.root().resolve("cluster"));
+        }
+    }
+
+    @Test
     void anExportWithoutColumnsIsCalledSo(@TempDir Path root) throws IOException {
         assertThat(site(root, "bare", "pyarrow").verify().path("reason").asString())
                 .contains("has no columns");
