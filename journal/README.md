@@ -197,6 +197,9 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Scaling out](scaling-out.md)
 - [Gates and tails at 120 million files](gates-and-tails-at-scale.md)
 - [A hundred jobs and a billion files in 2 GB](a-hundred-jobs.md)
+- [Commands on 10,000 shards](many-shards.md)
+- [Scanning an export that has not finished](unfinished-exports.md)
+- [An expiry rule that cost a request for each file](expiry-by-the-rules.md)
 - [Commands that cost what they touch](work-follows-the-change.md)
 - [Fewer requests to the work store, and a linear check of keys](work-store-requests.md)
 - [A million files under writes](live-archive-load.md)
