@@ -1,8 +1,8 @@
 package shardproof.store;
 
 /**
- * How long one kind of request has lately waited for a store. A request counts with its longest wait: for the answer to
- * begin, or for more of it.
+ * How long one kind of request has lately waited for a store. A request counts with the wait for its answer to begin, or
+ * with its longest silence if a hedge overtook it or it timed out.
  *
  * @param store the URL of a bucket
  * @param requests how many the figures rest on

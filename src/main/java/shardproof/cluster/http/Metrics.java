@@ -132,7 +132,7 @@ final class Metrics {
         };
         add(
                 "store_typical_wait_milliseconds",
-                "The median of recent requests' longest waits.",
+                "The median of recent requests' waits for an answer.",
                 latency.typicalMillis(),
                 labels);
         add("store_slowest_wait_milliseconds", "The same for the slowest 1%.", latency.slowestMillis(), labels);

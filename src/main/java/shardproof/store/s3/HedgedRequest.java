@@ -59,14 +59,15 @@ final class HedgedRequest {
             Response response = won != null ? won : first.finish();
             if (response.isSuccess()) {
                 first.close();
-                hedging.waitsOf(kind).add(first.longestSilence(), hedges > 0);
+                Duration silence = first.longestSilence();
+                hedging.record(kind, won == null ? first.answerWait() : silence, silence, hedges > 0);
             } else if (sink != null && sink.hasBegun()) {
                 // The caller would send the same request again, into a sink that is no longer empty.
                 throw new RetryableException("S3 answered " + response.status());
             }
             return response;
         } catch (RetryableException.TimedOut e) {
-            hedging.waitsOf(kind).add(first.longestSilence(), hedges > 0);
+            hedging.record(kind, first.longestSilence(), first.longestSilence(), hedges > 0);
             throw e;
         } finally {
             first.close();

@@ -31,18 +31,20 @@ final class Hedging {
     private final AdaptiveLimiter limiter;
     private final RequestCap cap;
     private final Map<Latency.Kind, RecentWaits> waits;
+    private final Map<Latency.Kind, RecentWaits> silences;
     private int savedAnswers = MOST_SAVED_HEDGES * ANSWERS_A_HEDGE;
 
     Hedging(AdaptiveLimiter limiter, RequestCap cap, LongSupplier nanos) {
         this.cap = cap;
         this.limiter = limiter;
         waits = Maps.toMap(Arrays.asList(Latency.Kind.values()), _ -> new RecentWaits(nanos));
+        silences = Maps.toMap(waits.keySet(), _ -> new RecentWaits(nanos));
     }
 
     /** How long such a request may stay silent before it is late. */
     Duration patience(Latency.Kind kind) {
         return Comparators.max(
-                LEAST_PATIENCE, waitsOf(kind).quantile(USUAL_SHARE).multipliedBy(TIMES_USUAL));
+                LEAST_PATIENCE, Objects.requireNonNull(silences.get(kind)).quantile(USUAL_SHARE).multipliedBy(TIMES_USUAL));
     }
 
     /** A hedge needs a free turn, and waits for none. If it gets one, {@link #end} must follow. */
@@ -66,8 +68,13 @@ final class Hedging {
         };
     }
 
-    RecentWaits waitsOf(Latency.Kind kind) {
-        return Objects.requireNonNull(waits.get(kind));
+    /**
+     * @param wait what the store is to blame for
+     * @param silence the longest, which may be only a share of this machine's busy network
+     */
+    void record(Latency.Kind kind, Duration wait, Duration silence, boolean hedged) {
+        Objects.requireNonNull(waits.get(kind)).add(wait, hedged);
+        Objects.requireNonNull(silences.get(kind)).add(silence, hedged);
     }
 
     List<Latency> latencies(String store) {

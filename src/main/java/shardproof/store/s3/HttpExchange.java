@@ -59,6 +59,7 @@ final class HttpExchange implements HttpTransport.Exchange {
     private long silentUntilNanos;
     private volatile long activeAtNanos = beganNanos;
     private long longestSilenceNanos;
+    private long answerWaitNanos;
     private @Nullable Handler handler;
     private @Nullable Future<?> timer;
     private boolean sent;
@@ -126,6 +127,11 @@ final class HttpExchange implements HttpTransport.Exchange {
     @Override
     public Duration longestSilence() {
         return Duration.ofNanos(longestSilenceNanos);
+    }
+
+    @Override
+    public Duration answerWait() {
+        return Duration.ofNanos(answerWaitNanos);
     }
 
     @Override
@@ -222,6 +228,9 @@ final class HttpExchange implements HttpTransport.Exchange {
             return;
         }
         long now = System.nanoTime();
+        if (head == null) {
+            answerWaitNanos = now - activeAtNanos;
+        }
         noteActivity(now);
         if (message instanceof HttpResponse response && response.status().code() >= 200) {
             Map<String, String> headers = new HashMap<>();

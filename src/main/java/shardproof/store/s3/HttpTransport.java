@@ -76,6 +76,9 @@ interface HttpTransport extends AutoCloseable {
         /** Known once it has ended. */
         Duration longestSilence();
 
+        /** The silence before the answer began. Known once it has ended with one. */
+        Duration answerWait();
+
         /** Waits for the whole answer, and throws as {@link #send} does. */
         Response finish() throws IOException;
 

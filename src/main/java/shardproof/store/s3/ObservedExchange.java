@@ -43,6 +43,11 @@ final class ObservedExchange implements Exchange {
     }
 
     @Override
+    public Duration answerWait() {
+        return exchange.answerWait();
+    }
+
+    @Override
     public Response finish() throws IOException {
         try {
             Response response = exchange.finish();

@@ -75,9 +75,15 @@ class HedgingTest {
 
     @Test
     void patienceFollowsAStoreThatIsSlowForAllButNotAFewStalls() {
-        IntStream.range(0, 100).forEach(n -> hedging.waitsOf(READ).add(Duration.ofMillis(n < 95 ? 20 : 9000), n >= 95));
-        IntStream.range(0, 100).forEach(_ -> hedging.waitsOf(LIST).add(Duration.ofSeconds(2), false));
+        for (int request = 0; request < 100; request++) {
+            Duration wait = Duration.ofMillis(request < 95 ? 20 : 9000);
+            hedging.record(READ, wait, wait, request >= 95);
+            hedging.record(LIST, Duration.ofMillis(20), Duration.ofSeconds(2), false);
+        }
 
+        assertThat(hedging.latencies("s3://data/").getLast().slowestMillis())
+                .as("gaps that a busy network can cause")
+                .isBetween(20L, 22L);
         assertThat(hedging.patience(READ)).isEqualTo(Hedging.LEAST_PATIENCE);
         assertThat(hedging.patience(LIST)).isBetween(Duration.ofSeconds(6), Duration.ofMillis(6600));
         Latency reads = hedging.latencies("s3://data/").getFirst();
