@@ -155,6 +155,8 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [The S3 transport: the AWS CRT against the JDK's TLS](s3-transport.md) is **replaced** by [netty-transport.md](netty-transport.md).
 - [Whose fault is a failed request?](s3-failures.md) is **replaced in part** by [pacing-a-throttled-store.md](pacing-a-throttled-store.md).
 - [A store that falls behind](a-store-that-falls-behind.md)
+- [Hedged requests, and a record of each store's waits](hedged-requests.md)
+- [A cap on requests, and the real bill](request-cap-and-bill.md)
 
 ## The log and the cluster
 

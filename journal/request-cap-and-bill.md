@@ -21,6 +21,9 @@ but production is throttled in the same moment. And `plan` showed bytes and file
 - Guava's `RateLimiter` cannot be interrupted, saves up a whole second, and keeps the times that it gave out under an earlier rate. So the pacing is written here.
 - It is off by default, since no rate suits every account.
 
+In one trial, six workers with a cap of 48 verified 4,042 files in an imitated S3. The store counted 47 requests in the median second, and 50 in the busiest.
+The job took 194 s instead of 79, beside another cluster on the same cores, and its answers were right. A cap that binds also slows the work store's requests.
+
 ## The bill
 
 A listing shows the storage class, but neither the encryption nor the archive tiers of Intelligent-Tiering. It names a checksum's algorithm, but a composite checksum may still be unusable.

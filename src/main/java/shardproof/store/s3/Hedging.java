@@ -44,7 +44,8 @@ final class Hedging {
     /** How long such a request may stay silent before it is late. */
     Duration patience(Latency.Kind kind) {
         return Comparators.max(
-                LEAST_PATIENCE, Objects.requireNonNull(silences.get(kind)).quantile(USUAL_SHARE).multipliedBy(TIMES_USUAL));
+                LEAST_PATIENCE,
+                Objects.requireNonNull(silences.get(kind)).quantile(USUAL_SHARE).multipliedBy(TIMES_USUAL));
     }
 
     /** A hedge needs a free turn, and waits for none. If it gets one, {@link #end} must follow. */
