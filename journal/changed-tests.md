@@ -210,3 +210,12 @@ Session 1.
 | `SimulationPromises.holdsRows` is false after a released top-up | Stricter. It restores the former rule for that case. |
 | `batchesListOnlyTheirOwnShards` became `batchesSkipTheFilesOfOtherShards` | **Weaker, on purpose.** A page may now hold other shards' keys, though whole pages of them must be skipped. A listing for each shard had made 50 small shards 13 times slower. The test was written the same day, and concerns cost, not safety. |
 | `ErasureTest` counts four reads instead of three | As strict. The count is still exact, and the fourth read is the new confirmation of the erased rows. |
+
+## Checkpoints elsewhere, and rows without a list
+
+| Test | Change |
+|---|---|
+| `RolledBackStateTest`, `LineageTest` | Stricter: two expected failures pass, and an outdated bundle's audit exits with 3 instead of warning. `Result.run` gives each temporary folder its own checkpoints. |
+| `OnErasures.ask`, `OnNotes.acceptLoss`, both random operators, `RepeatedActTest`, `StolenKeyTest` | They run the `retire --id` that an acceptance now asks for. Their expectations are the same. |
+| `FormerErasuresTest` | Stricter before that command, where a late row is now refused. **Weaker after it, on purpose:** the erased rows are put back before it, since an unreleased shard [takes them as late rows afterwards](rows-without-a-list.md). |
+| `ReturnedRowsTest.manyLateRowsDoNotHideWhatAnAcceptanceHasGivenUp` | It does not run that command, for the same reason. |

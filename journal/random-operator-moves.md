@@ -108,3 +108,18 @@ put back, accepted and redacted again. The audit passes its redacted form, which
 since the open redaction asks for just that form. The model is unchanged, and nobody else has read the trace.
 
 Five hundred seeds took two minutes on a shared machine of 32 cores, so 20,000 need over an hour there. They should start early, on a frozen copy.
+
+## After the guesses were deleted
+
+Session 2. Seeds 710,000 to 711,499 ran on the code of [rows without a list](rows-without-a-list.md), in 30 minutes on four cores that also ran other tests. The operator retires each acceptance that asks for it.
+None passed a loss or an erased row. Seven failed, and each fails in the same way without that change.
+
+| Seed | Steps | By reading |
+|---|---|---|
+| 710426 | `START 4 8, ERASE 8 15, CARRY_OUT 2 83, ERASE 0 103, MEND 0 0, ERASE 8 19` | The model takes equal keys of two tables for one row, and so expects a clash. |
+| 710700 | `START 4 18, ERASE 0 10, ERASE 0 87` | The same mistake, in the count of rows left. Seed 700106 now ends in it too. |
+| 711450 | Not shrunk | A count of rows left, not traced |
+| 710553 | `START 6 111, TOP_UP 10 57, LOOK 1 98, MEND 0 44` | Only the top-up has a tally, so accepting one tenant makes another's verified late row owed (`AcceptedTenants.owedPartOf`). Seed 700103 looks alike. |
+| 711027 | `START 3 63, ERASE 3 98, MEND 0 11, WITHDRAW 2 11` | A sound audit fails after an acceptance and a withdrawal. Not traced |
+| 711248 | `TOP_UP 10 3, TOP_UP 0 58, ERASE 10 72, ACCEPT 2 53, WITHDRAW 5 103` | The same, beside a verified late row |
+| 711330 | `ROLL_BACK 2 78, ACCEPT 3 109, LIFETIME 3 113, ERASE 2 44, ROLL_BACK 5 85` | A finished redaction stays open after a restore. Not traced |

@@ -83,7 +83,7 @@ class LedgerGuardsTest {
                         "End[act, voids, obligations]",
                         "StageSelector[folder]",
                         "KeepDoubts[doubts]",
-                        "Subtract[obligations, act, opened, jobs, remainders, outdated, again, relisted, stamp]",
+                        "Subtract[obligations, act, opened, jobs, remainders, outdated, again, relisted, unlisted, stamp]",
                         "ListErasure[job, list, request]",
                         "FoldLists[job, lists]",
                         "FinishErasures[jobs, finished, outdates]",
