@@ -4,7 +4,7 @@
 20 cycles on a token, much of it on mispredicting whether the next is a literal or a match. [An earlier attempt](other-codecs.md#inflating-one-block-in-many-lanes) never beat it.
 A second prototype had 1.6 times its speed on Intel, and was unmeasured on AMD with AVX-512.
 
-**The lanes now inflate text at 1.5 to 1.9 times libdeflate's speed. The whole job gains far less, and the goal of 1.2 times the rows is missed by this change alone.**
+**The lanes now inflate text at 1.5 to 1.9 times libdeflate's speed. A warm job gains about 7%, so the goal of 1.2 times the rows is missed.**
 
 **Machine.** All figures are from a VM on AMD Zen 5 (`avx512f`, `avx512bw`, `avx512vbmi`, `avx512_vbmi2`, `gfni`) without hardware counters, at a load of 25 to 100 on its 32 cores.
 Its speed drifted by a third within minutes. So decoders ran in turn on 8 MB at a time, by thread CPU time, with every byte compared. Intel was not measured with this design.
@@ -37,7 +37,12 @@ Speed over libdeflate's on 81 MB of pages of `wide-time`, as the range of a run'
 
 By the machine code, a token costs about 30 instructions: 13 in the lanes, of which a quarter go to the lead and to lanes that have ended, 4 to parse, 9 to copy and 4 for headers and joins.
 It takes about 12 cycles. A copy alone takes 4, since it is an unaligned store to a page that does not fit the cache. So even free decoding would end at about five times libdeflate's speed,
-and the whole job would gain another 8%. Nothing that we know of gives more than a tenth of that.
+and the whole job would gain another 9%. We know of no single change that gives more than 1%.
+
+## Tests
+
+Besides 3,000 seeds of `StrictInflaterTest`, which writes codes of any shape and damages them, Jazzer ran 978,000 inputs against zlib and the plain decoder. Neither found a difference.
+At narrower widths the JVM emulates the lanes, and five seeds ran.
 
 ## Which pages
 
@@ -60,6 +65,35 @@ There is no form for AVX2, which has neither permutations nor variable shifts of
 
 On a sample of 120 KB the lanes won by only 1.2, probably since the processor learns libdeflate's branches by heart. The sample has 768 KB now.
 
+## Whole jobs
+
+`wide-time` at 0.12 of full size, on a new seed, over TLS, on a worker of three cores. Each figure is 0.8.0's CPU time over the new build's, and every answer was checked.
+The later builds hold other work too. Equal jobs differed by a quarter, so most series ran both workers at once on the same cores.
+
+| Series | First job | Later jobs |
+|---|---|---|
+| First build, in turn | 1.05 | 1.06, 1.16, 0.99 |
+| The same, at once | 0.99; 0.97 | 1.10, 1.03, 1.04, 1.08; 1.11, 1.04 |
+| A later build whose [trial timed out](bugs/crowded-machine-ends-a-trial.md), so without lanes | 0.96 | 1.08, 0.96, 0.93, 0.96 |
+| Final build, three workers at once | 1.00 | 1.07, 0.96, 1.00, 1.10 |
+| The same with the lanes kept from winning | 0.86, with a full trial | 0.91, 1.05, 1.02, 1.05 |
+| Final build, two workers at once | 0.96 | 1.01, 1.01, 1.08, 1.11, 1.07, 1.13 |
+
+Profiles are steadier. In two of them inflate fell from 5.5 to 3.5 of 30 CPU seconds, and from 5.2 to 3.3 of 26. **So the lanes by themselves save about 7% of a warm job.**
+We had expected 12%, from inflate's larger share on Intel. We suspected that the JVM unloads the kernels while it reads the archive, but its log shows one compilation of each.
+
+Cold, from local files and at once, the ratios were 1.16, 1.16 and 1.19 with AVX-512, 1.19, 1.12 and 1.19 under `-XX:UseAVX=2`, and 1.15, 1.16 and 1.12 with plain kernels.
+So no width loses. The gain is the same without the lanes, so it is not theirs, and we did not find its cause.
+
+What is left of a warm job of 23.5 s:
+
+| Inflate | zstd | Kernel | SHA-256 and other intrinsics | JDK's classes | Parquet | Compilers | JVM and collector | Row hash | The rest |
+|---|---|---|---|---|---|---|---|---|---|
+| 3.3 | 3.0 | 2.5 | 3.1 | 1.9 | 1.4 | 1.4 | 1.4 | 1.3 | 4.2 |
+
+Page buffers are humongous objects in a heap of 1.5 GB, and start many concurrent collections. `-Xms` at the full heap cut the collector and the JVM from 1.5 s to 0.5 in one profile,
+and the job by 2 to 8%. It raised the peak from 1.2 to 1.8 GB, and was not tried on more cores, so it was left out. It is the next thing to try.
+
 ## zstd
 
 The prototype that gives each lane a block ran here at 1.05 to 1.21 times the library's speed with batches of 8 MB across files, and at 0.98 to 1.10 within a column chunk.
@@ -73,4 +107,5 @@ Its trial costs 0.3 s, and starts after 512 MB of text that is not ASCII.
 ## Seeing that a kernel is compiled
 
 `tools/benchmark/kernels.py` races each kernel against its plain twin at three widths, and counts the bytes that each allocates. Time alone is a poor sign, since a kernel that allocates can still win.
+With one helper of the lanes kept from being inlined, it showed 4.4 MB a run and 0.62 times the plain speed, and failed.
 The compiler stops inlining a class's own methods once the caller has 18,000 nodes, even against `CompileCommand=inline`. The Vector API's methods are exempt, so long kernels call it directly.
