@@ -10,6 +10,8 @@ import static shardproof.format.TestColumn.text;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.flatbuffers.FlatBufferBuilder;
+import java.util.stream.LongStream;
+import java.util.function.LongFunction;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -225,6 +227,22 @@ class MisleadingArchiveTest {
             refused(with(column, loose.setIs_max_value_exact(true)), "exact");
             sound(with(column, loose.setMax_value(plain(3))));
             refused(with(column, loose.setMin_value(plain(0))), "exact");
+        }
+    }
+
+    @Test
+    void alsoInADictionaryOfSeveralBatchesAndForDecimalsOfAnyWidth() throws FileFault {
+        for (int width : List.of(3, 8, 9, 16)) {
+            LongFunction<byte[]> decimal = value -> {
+                byte[] wide = Bytes.concat(Longs.toByteArray(value >> 63), Longs.toByteArray(value));
+                return Arrays.copyOfRange(wide, wide.length - width, wide.length);
+            };
+            Object[] values = LongStream.rangeClosed(-1500, 1500).mapToObj(decimal).toArray();
+            TestColumn column = TestColumn.fixed("v", width, values).decimal(5, 2).encoded(Encoding.RLE_DICTIONARY);
+            Statistics exact = new Statistics().setIs_min_value_exact(true).setIs_max_value_exact(true);
+            sound(with(column, exact.setMin_value(decimal.apply(-1500)).setMax_value(decimal.apply(1500))));
+            refused(with(column, exact.setMax_value(decimal.apply(1501))), "exact");
+            refused(with(column, exact.setMax_value(decimal.apply(1499))), "leaves out");
         }
     }
 
