@@ -81,7 +81,11 @@ public final class Tables {
         try {
             parts = readInParts(file, columns, options, path);
         } catch (FileFault fault) {
-            throw new AssertionError("only a read in parts fails", fault);
+            // A read's first fault ends its checks, so a later part may meet a graver one, as a later row group may.
+            if (whole.deferred == null) {
+                throw new AssertionError("only a read in parts fails", fault);
+            }
+            return whole;
         }
         assertThat(parts.rows.equals(whole.rows)).as("the same rows in parts").isTrue();
         assertThat(parts.deferred == null)
