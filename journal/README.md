@@ -224,11 +224,13 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Assembling nested values a batch at a time](nested-batches.md)
 - [A window on a large page](page-windows.md)
 - [What is left to gain in the reader](reader-floors.md)
+- [`nested`, `columns` and `pages` again](tables-on-which-we-lose.md)
 - [Three new tables, Brotli, and gzip in an archive](other-codecs.md)
 - [Snappy: a decoder in Java against the library from clang](snappy.md)
 - [Inflating in vector lanes without gathers](inflate-in-lanes.md)
 - [SHA-256 of 16 files at once: built, and removed](sha-256-in-lanes.md)
 - [Large files without a copy on disk](large-files.md)
+- [Sharing one row group among threads](cutting-row-groups.md)
 - [Half a million tiny files](tiny-files.md)
 - [One pool of input buffers for a worker](one-pool-of-buffers.md)
 - [Where a run's cores stand idle](idle-time.md)

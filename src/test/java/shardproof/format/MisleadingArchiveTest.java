@@ -10,15 +10,15 @@ import static shardproof.format.TestColumn.text;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.flatbuffers.FlatBufferBuilder;
-import java.util.stream.LongStream;
-import java.util.function.LongFunction;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.ToIntFunction;
+import java.util.stream.LongStream;
 import org.apache.arrow.flatbuf.Decimal;
 import org.apache.arrow.flatbuf.Duration;
 import org.apache.arrow.flatbuf.Field;
@@ -237,8 +237,10 @@ class MisleadingArchiveTest {
                 byte[] wide = Bytes.concat(Longs.toByteArray(value >> 63), Longs.toByteArray(value));
                 return Arrays.copyOfRange(wide, wide.length - width, wide.length);
             };
-            Object[] values = LongStream.rangeClosed(-1500, 1500).mapToObj(decimal).toArray();
-            TestColumn column = TestColumn.fixed("v", width, values).decimal(5, 2).encoded(Encoding.RLE_DICTIONARY);
+            Object[] values =
+                    LongStream.rangeClosed(-1500, 1500).mapToObj(decimal).toArray();
+            TestColumn column =
+                    TestColumn.fixed("v", width, values).decimal(5, 2).encoded(Encoding.RLE_DICTIONARY);
             Statistics exact = new Statistics().setIs_min_value_exact(true).setIs_max_value_exact(true);
             sound(with(column, exact.setMin_value(decimal.apply(-1500)).setMax_value(decimal.apply(1500))));
             refused(with(column, exact.setMax_value(decimal.apply(1501))), "exact");

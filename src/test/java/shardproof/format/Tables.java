@@ -100,7 +100,7 @@ public final class Tables {
     private static Read readInParts(MemorySegment file, List<Column> columns, ReadOptions options, PathValues path)
             throws FileFault {
         int parts = 2 + (int) (file.byteSize() % 3);
-        SharedFile shared = new SharedFile(parts, 0, 1);
+        SharedFile shared = new SharedFile(parts, 0, parts);
         List<List<String>> rows = new ArrayList<>();
         FileFault deferred = null;
         Set<Flaw> warnings = new HashSet<>();

@@ -16,8 +16,8 @@ public final class SharedFile {
     /** A smaller row group goes whole to the run that has its first row. */
     private static final long LEAST_CUT_BYTES = 48 << 20;
 
-    /** So does one of which each thread would have to decode more than this share again. */
-    private static final double MOST_REPEATED_SHARE = 0.125;
+    /** So does one whose cuts would together have more than this share of it decoded again. */
+    private static final double MOST_REPEATED_SHARE = 0.25;
 
     private final int parts;
     private final long leastCutBytes;
@@ -97,7 +97,7 @@ public final class SharedFile {
             if (number < first || number > last) {
                 return null;
             }
-            if (first == last || !isCut(footer, rowGroup, context)) {
+            if (first == last || !isCut(footer, rowGroup, last - first, context)) {
                 return number == first ? new Rows(rowGroup, 0, rows, null) : null;
             }
             long from = number == first ? 0 : number * run - firstRow;
@@ -112,12 +112,12 @@ public final class SharedFile {
         return all.entries == chunk.values && all.unreachedBounds != 0;
     }
 
-    private synchronized boolean isCut(Footer footer, int rowGroup, ReadContext context) {
+    private synchronized boolean isCut(Footer footer, int rowGroup, int cuts, ReadContext context) {
         return cut.computeIfAbsent(
-                rowGroup, _ -> repaysCutting(footer, footer.rowGroups().get(rowGroup), context));
+                rowGroup, _ -> repaysCutting(footer, footer.rowGroups().get(rowGroup), cuts, context));
     }
 
-    private boolean repaysCutting(Footer footer, Footer.RowGroup group, ReadContext context) {
+    private boolean repaysCutting(Footer footer, Footer.RowGroup group, int cuts, ReadContext context) {
         long bytes = group.chunks().stream()
                 .mapToLong(chunk -> chunk.end - chunk.start)
                 .sum();
@@ -137,7 +137,7 @@ public final class SharedFile {
             // The one thread that reads the row group names the fault, if it needs that column.
             return false;
         }
-        return repeatedBytes <= bytes * mostRepeatedShare;
+        return (double) repeatedBytes * cuts <= bytes * mostRepeatedShare;
     }
 
     /** Each thread needs the dictionary, and shares one page with its neighbour. */
