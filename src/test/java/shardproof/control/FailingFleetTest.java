@@ -41,6 +41,7 @@ class FailingFleetTest {
     private final Queue<Runnable> loop = new ArrayDeque<>();
     private final Scheduler scheduler = new Scheduler(loop::add);
     private long sequence;
+    private long scratchBytes;
 
     @BeforeEach
     void letTheLeaderSettle() {
@@ -165,6 +166,8 @@ class FailingFleetTest {
     private int failAllFor(int seconds, Result trouble) {
         List<Assignment> given = new ArrayList<>();
         for (int second = 0; second < seconds; second++) {
+            // Each attempt reads its list of files from scratch, which is no sign that the outage is over.
+            scratchBytes += 100;
             List.of("one", "other").forEach(worker -> poll(worker, 0));
             for (String worker : List.of("one", "other")) {
                 for (Assignment task : poll(worker, 4)) {
@@ -198,8 +201,9 @@ class FailingFleetTest {
     }
 
     private List<Assignment> poll(String worker, int wanted, String... running) {
+        var activity = Map.of("job", new WorkerActivity(new Activity(0, 0, scratchBytes), 0));
         CompletableFuture<Reply.Assigned> reply = scheduler.poll(
-                new Request.Poll(worker, worker, "", ++sequence, 4, wanted, List.of(running), Map.of(), null));
+                new Request.Poll(worker, worker, "", ++sequence, 4, wanted, List.of(running), activity, null));
         runLoop();
         return reply.isDone() ? reply.join().tasks() : List.of();
     }

@@ -243,6 +243,9 @@ public final class Scheduler {
             activity.merge(job, more, Activity::plus);
             if (!more.equals(Activity.NONE)) {
                 lastMoveByJob.put(job, ticks);
+            }
+            // Even a probe that fails has read its list of files from scratch.
+            if (more.readRows() > 0 || more.listedFiles() > 0) {
                 resume(job);
             }
         });
