@@ -512,6 +512,10 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A gate can starve if each of its repeats reads for over five minutes](slow-gate-starves.md)
 - [A command that waited for another said nothing](waiting-command-says-nothing.md)
 
+## `control.schedule`
+
+- [The drill-down of 1,000 workers could stall the leader](drill-down-stalls-a-large-fleet.md)
+
 ## `evidence`
 
 - [Nothing said that a large bundle needs a large heap](large-bundle-needs-large-heap.md)
