@@ -188,6 +188,8 @@ product changes, so this index marks those that a later one has replaced. [The m
 
 - [Sharing workers among jobs, and faults that belong to a worker](sharing-workers.md)
 - [Which tasks get a second copy](stragglers.md)
+- [Spot workers lose little](spot-workers.md)
+- [An outage pauses a run, and never ends it](waiting-out-outages.md)
 - [What each fault costs a running job](cost-of-faults.md)
 - [The sizes of the last scans, second reads and joins](task-sizes.md)
 - [Small tasks that wait for S3](light-tasks.md)
