@@ -27,6 +27,9 @@ up to twice as long as during the one before, so **the requests are exact and th
 | `release`, all; `erase` | 30; 4.9 | 12; 3.1 |
 | `bundle`; `restore` | 20; 26 | 8.7; 14 |
 
+These figures are from before each comparison stored a tally. Afterwards, the repair among 1,000 shards made 6,548 requests, of which the control nodes made 2,119 instead of 110.
+That run was not profiled. The likely cause is that a dropped tally makes the removal of evidence read every root again.
+
 ## What the profiles showed
 
 The changes were measured together. The last column gives what each accounted for before, in samples or requests, at 10,000 shards.
