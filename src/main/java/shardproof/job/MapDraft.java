@@ -99,12 +99,15 @@ public final class MapDraft {
     }
 
     private static byte[] loadIfPresent(ShardSection shards) {
-        Setting rule = shards.section().get("rule");
+        Setting section = shards.section();
+        if (section == null) {
+            throw new BadInputException(
+                    "the job has one shard and no map; add 'shards' with 'rule: map' and 'map: FILE' to use one");
+        }
+        Setting rule = section.get("rule");
         if (!rule.word().equals("map")) {
             throw rule.fault("the rule " + rule.word() + " has no map; write 'rule: map' and 'map: FILE' to use one");
         }
-        return Files.notExists(shards.section().get("map").sibling())
-                ? new byte[0]
-                : Objects.requireNonNull(shards.loadMap());
+        return Files.notExists(section.get("map").sibling()) ? new byte[0] : Objects.requireNonNull(shards.loadMap());
     }
 }
