@@ -70,12 +70,23 @@ Each figure is one run of real processes: three control nodes, two workers and a
 | Seconds of a tiny job's gate at 100 ms a request, beside 100,000 unchanged files | 16.2, 15.7 | 6.9, 6.4 |
 | Beside a million | 132.9, 132.4 | 21.0, 20.3 |
 | The same after one file was compacted: 100,000; a million | Not run | 12.2; 51.1 |
+| Work-store requests of a first audit of 1,000 shards: 50,000 archive files; 500,000 | 61,365; 532,994 | 9,721; 12,347 |
+| Its megabytes read from the work store | 1,134; 10,912 | 74; 587 |
+| Share of the archive that the next two audits read with `--reread 4%`: 50,000 files | All | 8.0%, 4.0% |
+| The next one with 500,000 files | All | 4.3% |
+
+A rolling audit reads whole segments, of up to 2,000 files, so it can exceed its share by one.
 
 **The gate beside a million files misses its 10 s.** Workers and control nodes spent 27 core-seconds on it, on the four cores that the mock used too. They read the manifest twice, for the listing and for the question of expiry, and made about 4,000 requests for single files.
 After a compaction the gate first lists for unchanged files, then lists again, reads a gigabyte of segments and pages, and writes a manifest of the files that it found. One pass could do for both.
 
 **The gate among 100 jobs was not measured again.** A run with 11 jobs showed nine tasks for each archive of the others instead of one, but its wave never ended and was stopped. It had only 150 live shards for ten writes a second, which probably voided it each time.
 The load charges 20 microseconds for each of 240 million listed files, so its 256 slots need 19 s at least, and 15 s cannot be met by listing.
+
+## What went wrong
+
+- **`erase --gone` rebuilt a tally's addends without the new summaries,** and so took the stored rows for none. An audit then passed a loss in `OutdatedRowsTest`, before the change had landed.
+- **A gate no longer stumbles on rot.** It used to read all of another table's files whenever one had changed, and a test relied on that. Unchanged versions are now believed in both cases, until an audit reads them.
 
 ## What is left
 
@@ -84,4 +95,5 @@ The load charges 20 microseconds for each of 240 million listed files, so its 25
 - **A pick by keys, or under earlier terms,** reads every file. So does a gate while the other job's plain audit is under way.
 - **`EarlierScans` still keeps its own index** of segments, and `SharedListing` and `OtherJobs` are not replaced. `SumListed` and `SumTenants` remain for the files that the catalog cannot answer.
 - A table's snapshot is planned whole, by one task. The leader loads another job's results to find its segments, outside the budget of `WorkingSets`.
+- The cost of the new sums to a scan's speed was not measured. Each comparison also writes one more object.
 - Only the unchanged case is in the simulated load.
