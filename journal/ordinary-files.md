@@ -28,6 +28,8 @@ For tables we asked the engines again about all 372 recorded misreadings, and ke
 The four that need an altered table (missing bounds, a reused name, narrow bounds and narrow summaries) were classed by their bug reports, and not tried again.
 `EnginesReadBackTest` now asks the engines on every run about each recorded table that passes with a warning, and requires that their scans are right.
 
+Reads alone were too little to ask. A later trial of deletions showed that UUIDs and a partition by a double [cost rows and values](bugs/warned-table-damaged-by-a-deletion.md), so those two refuse a table again.
+
 ## The design
 
 | Decision | Options, and why |

@@ -656,6 +656,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [Wrong totals in a summary refused a sound table](iceberg-wrong-totals.md)
 - [pyiceberg read a partition of zero as NULL](iceberg-zero-partition-is-null.md)
 - [Iceberg's claims about a variant, and beside it, were unchecked](variant-claims-unchecked.md)
+- [A table that passed with a warning was damaged by an ordinary deletion](warned-table-damaged-by-a-deletion.md) (**left open**)
 
 ## `input.table`
 

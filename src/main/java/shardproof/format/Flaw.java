@@ -59,7 +59,7 @@ public record Flaw(String column, Misreading misreading) implements Comparable<F
 
     /** Returns the fault if this refuses a table's data file. Anything else that misleads a reader is added to {@code warnings}. */
     public @Nullable FileFault weigh(List<QueryEngine> readers, boolean inTable, Set<Flaw> warnings) {
-        if (inTable && misreading.spoilsFullReads()) {
+        if (inTable && misreading.endangersTables()) {
             return misreading.fault(readers, column, "");
         }
         if (misreading.misleads(readers)) {

@@ -169,6 +169,12 @@ public enum Misreading {
             NARROW_SUMMARY,
             DOUBLE_PARTITION);
 
+    /**
+     * A full read is right despite these, but a deletion damages rows that it does not select: Spark drops whole files by the
+     * bounds, and pyiceberg stores the rounded partitions in the manifests that it rewrites.
+     */
+    private static final Set<Misreading> OF_DELETIONS = EnumSet.of(SIGNED_UUID, DOUBLE_PARTITION);
+
     private static final class Cure {
         static final String LOAD =
                 "Have an engine read the file as plain Parquet and insert its rows, then take the file out of the table";
@@ -196,6 +202,11 @@ public enum Misreading {
     /** False if only an engine's filters are misled. */
     public boolean spoilsFullReads() {
         return !OF_FILTERS.contains(this);
+    }
+
+    /** Whether an engine that changes a table could store other rows than it should. */
+    boolean endangersTables() {
+        return spoilsFullReads() || OF_DELETIONS.contains(this);
     }
 
     /** The warning about some columns, or about whole files if there are none. */

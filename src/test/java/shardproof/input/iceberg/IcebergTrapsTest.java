@@ -417,6 +417,40 @@ class IcebergTrapsTest {
     }
 
     @Test
+    void aPartitionThatADeletionWouldRoundIsRefused() throws Exception {
+        var schema = new Schema(optional(1, "id", Types.LongType.get()), optional(2, "body", Types.DoubleType.get()));
+        iceberg = new IcebergFolder(
+                folder,
+                2,
+                schema,
+                PartitionSpec.builderFor(schema).identity("body").build());
+        job = Inputs.job(folder, "id int", "body float");
+        iceberg.append(
+                iceberg.write("SELECT 1 AS id, 0.1::DOUBLE AS body", IDS, 1).withPartitionPath("body=0.1"));
+        assertMisleadsOnlyPyiceberg("no float equals");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void uuidBoundsByWhichADeletionWouldDropTheFileAreRefused(boolean compared) throws Exception {
+        var schema = new Schema(optional(1, "id", Types.LongType.get()), optional(2, "body", Types.UUIDType.get()));
+        iceberg = new IcebergFolder(folder, 2, schema, PartitionSpec.unpartitioned());
+        job = compared
+                ? Inputs.job(folder, "id int", "body uuid")
+                : Inputs.withArchive(
+                        Inputs.job(folder, "id int"), new SideSettings(null, Map.of(), List.of("body"), List.of()));
+        iceberg.append(iceberg.write(
+                "SELECT n AS id, (n || '0000000-0000-4000-8000-000000000000')::UUID AS body FROM range(7, 9) t(n)",
+                IDS,
+                2));
+
+        assertThatThrownBy(this::rows).hasMessageContaining("ordered as signed");
+        assertThat(refusal()).isEqualTo(READ_BACK);
+        job = Inputs.inTable(job, TableSettings.Format.ICEBERG, List.of(QueryEngine.SPARK));
+        assertThat(rows()).hasSize(2);
+    }
+
+    @Test
     void aWidenedColumnsNarrowBoundsGetAWarning() throws Exception {
         Map<Integer, ByteBuffer> narrow = Map.of(1, Conversions.toByteBuffer(Types.IntegerType.get(), 1));
         iceberg(2)

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import shardproof.common.Code;
-import shardproof.format.Misreading;
 import shardproof.format.Tables;
 import shardproof.input.Inputs;
 import shardproof.input.folder.FolderInput;
@@ -19,6 +18,8 @@ import shardproof.input.table.Engines;
 import shardproof.input.table.TableProjection;
 import shardproof.job.Job;
 import shardproof.job.Layout;
+import shardproof.job.QueryEngine;
+import shardproof.job.TableSettings;
 import shardproof.store.S3Server;
 import shardproof.store.Store;
 import shardproof.store.Stores;
@@ -42,7 +43,9 @@ class SeaweedCatalogTest {
             URI url = server.catalog().resolve("/v1/lake/namespaces/history/tables/revisions");
             RestCatalog catalog = new RestCatalog(url, () -> store.sign(location + "/", url, "s3"));
             IcebergInput input = new IcebergInput(TableProjection.of(reader.job()), store, catalog, 1);
-            assertThat(reader.warnings(input)).containsExactly(Misreading.SIGNED_UUID);
+            assertThat(reader.refusal(input)).as("Spark misses these UUIDs").isEqualTo(Code.READ_BACK);
+            reader = new Inputs(
+                    Inputs.inTable(reader.job(), TableSettings.Format.ICEBERG, List.of(QueryEngine.SPARK)), store);
             assertThat(reader.rows(input)).hasSize(58).containsExactlyInAnyOrderElementsOf(expected);
 
             assertThat(reader.refusal(new IcebergInput(TableProjection.of(reader.job()), store, null, 1)))

@@ -115,6 +115,8 @@ class EnginesReadBackTest {
 
     @ParameterizedTest
     @CsvSource({
+        "iceberg__pyiceberg__any_uuid, PYICEBERG",
+        "iceberg__spark__partition_everyday_double, SPARK",
         "iceberg__import__codec_brotli, PYICEBERG",
         "delta__spark__last_day, SPARK",
         "delta__deltars__partition_everyday_instant_us, DELTA_RS"
@@ -125,12 +127,7 @@ class EnginesReadBackTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "iceberg__pyiceberg__any_uuid, PYICEBERG",
-        "iceberg__spark__partition_everyday_double, SPARK",
-        "delta__spark__nan, SPARK",
-        "delta__spark__skipped_date, DELTA_RS"
-    })
+    @CsvSource({"delta__spark__nan, SPARK", "delta__spark__skipped_date, DELTA_RS"})
     void aTableThatMisleadsOnlyAFilterGetsAWarning(String name, QueryEngine reader) {
         assertThat(outcome(name, _ -> true)).isEqualTo(Outcome.WARNED);
         assertThat(passes(name, reader::equals)).isTrue();
