@@ -209,6 +209,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [A million files under writes](live-archive-load.md)
 - [Verifying 200 billion rows for real](two-hundred-billion-rows.md)
 - [A whole job on real machines](a-whole-job-on-real-machines.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Twenty billion rows, from the job to its releases](twenty-billion-rows.md)
 - [The goals for scale, on an idle machine](scale-on-an-idle-machine.md)
 - [Scale runs and sizing of 0.3.0](scale-runs-of-0.3.0.md) is **replaced** by [two-hundred-billion-rows.md](two-hundred-billion-rows.md).
