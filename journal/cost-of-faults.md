@@ -97,3 +97,21 @@ took 88 to 108 s until they listened, and no status came within 120 s. So the ti
 
 The four cases of `OpenSilencesTest` each have [two histories that the nodes cannot tell apart](marks-that-cannot-mislead.md#the-silences-that-stay), so none has a safe cure.
 The field `throttled` also carries the notice of a store that hangs. It keeps its name, since 0.6.0's API has it.
+
+## The costs in 0.8.0
+
+`tools/faults costs KIND --dir DIR` times one fault while three control nodes and six workers verify 6,144 files in a slow, imitated store.
+These are one to three runs each, on a 32-core AMD EPYC VM with a load of 20 to 70. The first seven had eight of its cores.
+
+| Fault | Cost |
+|---|---|
+| All control nodes restart. | No answer for 3.1 to 3.6 s |
+| They restart beside three busy threads a core. | No answer for 11 to 13 s |
+| The same, but the scheduler leaves all nine nodes together a third of one core. | No answer for over two minutes |
+| The leader is killed. | Workers idle for 1.0 to 1.3 s, and a finished listing is kept. |
+| One worker is very slow. | A job takes 6.0 s, against 4.3 s without that worker. A `check` is hardly slower. |
+| Twenty other jobs run. | A `check` takes up to 1.9 s in place of 1.1 s. |
+| The store allows 300 requests a second. | For 100 granted requests, it turns away 24 in the first job and 8 in the next. Nine tenths of its rate are used. |
+| A follower catches up at 11 Mbit/s. | The snapshot is sent once. |
+| A firewall forgets a follower's connections. | The follower is back after 8 s. |
+| The work store hangs. | `status` names the cause after 15 s. |

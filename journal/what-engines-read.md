@@ -53,3 +53,30 @@ No trial altered a table, or put a struct inside a list. A tester (a model) who 
 
 - Spark's `v = 0` misses -0.0 in Iceberg. It misses it in the source's plain Parquet file as well, so the table gives what the source gave.
 - By reasoning alone: engines read a Delta commit that is cut at a line's end as we do, so the comparison sees any row that it loses or brings back.
+
+## Every case
+
+In 0.9.0, a table's file is refused as `read-back` in these cases. The table stood in the manual, but each refusal gives its own line of it.
+
+| The file has | Misled engines | Cure |
+|---|---|---|
+| A stored type, list layout, encoding or codec that has not been shown to work, such as milliseconds in Iceberg, or Brotli | Any | Insert the file's rows through an engine, and take the imported file out of the table. |
+| A NULL in a `NOT NULL` field | All | Drop the constraint. |
+| An INT96 timestamp outside 1678 to 2261, such as 9999-12-31 | delta-rs, pyiceberg | Rewrite it with `spark.sql.parquet.outputTimestampType=TIMESTAMP_MICROS`. |
+| A Delta bound that delta-rs cannot parse, such as the year 10000 | delta-rs | Leave the column out of `delta.dataSkippingStatsColumns`, and have Spark rewrite it. |
+| A column name in another case, or an old day in the legacy calendar, in Delta | delta-rs | Have Spark insert the rows anew. |
+| A short text in a `CHAR(n)`, or no values for a column with a default, in Delta | Spark | Insert the rows anew, into a plain column. |
+| A Delta partition value that is empty, or an instant without a zone, as delta-rs writes it | Spark | Have Spark load the rows. |
+| A generated Delta partition that differs from its expression, or whose expression is unknown | Spark | Load the rows into a table in which it is a plain column. |
+| A NULL in place of a list or map of structs, which is read as an empty one | pyiceberg | Keep the column as JSON text on both sides. |
+| No values for a partition that is zero, false or empty, or for a default that is a date, time or `float`, or lies in a NULL struct | pyiceberg | Have Spark rewrite it. |
+| A struct in a list or map that has since gained or lost a field | delta-rs | Have Spark rewrite it. |
+| UUIDs on both sides of `8000…` beside their bounds, by which a `DELETE` drops rows that it does not select | Spark | Turn off the column's statistics, and have Spark rewrite it. |
+| A partition by a negative decimal in Delta, or in Iceberg by a `fixed`, or by a `double` that a deletion would round | One each | Partition by another column. |
+| A Delta partition value that is not spelt as one of its type, such as `1.5` for two decimal places | delta-rs, and often Spark | Have Spark insert the rows anew, and then write a checkpoint. |
+| A Delta partition outside the years 1 to 9999 | delta-rs | Keep such values in a column of text. |
+| A Delta log that still names a removed file with an unfit partition value, as after `REPLACE TABLE` has changed the column's type | delta-rs | Have Spark write a checkpoint, as it does after every tenth commit. |
+| A Delta log whose latest checkpoint exists both whole and in parts | delta-rs | Delete `_delta_log/_last_checkpoint`. |
+
+What misleads only a filter gets a [warning](../docs/parquet.md#warnings). In Delta, that is NaN or infinity beside bounds, a day from 5 to 14 October 1582, missing bounds after `ADD COLUMN`, and a name that a renaming has reused.
+In Iceberg, it is bounds from before a type was widened.
