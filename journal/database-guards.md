@@ -64,3 +64,8 @@ Behind a pooler with no free connection, or an address of several standbys, the 
 The timeout for paused workers had failed for two reasons. A server counts a client as idle once the result lies in the buffers, so the COMMIT failed. And it sees a slow client's progress only in large steps.
 A whole result now counts without its COMMIT, and the limit is a minute. We first blamed a failure on MariaDB on its cache of threads, but it showed 5 of 5 times without that cache.
 MariaDB resets a connection that it drops, so its limit on idle time is three minutes. A release of 7 MB through a proxy at 40 KB a second then passed on all three servers.
+
+## Silent connections, in full
+
+If a connection has been silent for 15 s, the worker briefly opens another to ask whether the server is still working on its statement. If it is not, the worker
+hangs up within a minute and tries again, and `status` says why. If a pooler has no connection to spare for that question, the statement is repeated with eight times the time. The server itself drops a paused worker, and so frees its lock, after a minute, or on MySQL within three.

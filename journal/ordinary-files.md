@@ -65,3 +65,16 @@ Each of these expected `read-back`, and now expects its exact warning and no fau
 | `EnginesReadBackTest` | A table that an engine misreads may now pass with a warning, if every scan of it is right. |
 
 `JudgeTest` now expects a join beside a `read-back` objection, and none beside any other. The oracle's jobs no longer say `notReadBy: spark`.
+
+## Every warning
+
+| The archive has | Misled engines |
+|---|---|
+| NaN in a column that has a maximum | Filters of Spark and DuckDB |
+| A day from 5 to 14 October 1582 | Spark's filters |
+| A `string` that only a folder holds, and that looks like a number or date, as in `month=01` | All that guess its type |
+| An INT96 timestamp outside 1678 to 2261, or the time 24:00:00 | pyarrow, pandas, Polars |
+| An old day in the legacy calendar | All but Spark |
+| Timestamps in nanoseconds, times, UUIDs, INTERVAL or 16-bit floats, or a colon in a local file's name | Spark |
+| Decimals of over 38 digits | Spark, Polars, DuckDB |
+| A type in pandas' schema that pandas cannot parse | pandas |

@@ -86,3 +86,13 @@ What only one engine gets wrong is now [a warning](ordinary-files.md).
 Write such a file anew, and keep the original until `verify` or `audit` passes. An audit names the file and still compares its
 rows. But an archive file whose footer or page header lacks a required field, so that Thrift's own readers reject it, is `file-damaged`
 in an audit too. None of these checks applies to a source file.
+
+## Writers whose files are refused
+
+| Writer | Affected values | Remedy |
+|---|---|---|
+| Polars 1.44 | Floats that include NaN, some decimals of over 18 digits, and now and then NULLs | Pass `use_pyarrow=True`. |
+| Arrow's old LZ4, without Hadoop's framing | Any | Use another codec, or a current version. |
+| DuckDB 1.5 | An ENUM whose first or last label is absent from a row group | Cast to VARCHAR. |
+| DuckDB 1.5 with `PARQUET_VERSION V2` | 32-bit integers that differ by more than 2³¹ | Use V1. |
+| Flink 1.20 | A map whose key is optional | Declare the key `NOT NULL`. |

@@ -37,3 +37,15 @@ Each is one run, and no run is left out. Every answer was held to the data set: 
   Most of the rest is probably the three HEADs for each archive file, which a store that is not Amazon's gets.
 - **Inflating gzip took half of a worker's CPU time while it read the source,** by `perf`, and SHA-256 a tenth. The JDK's profiler blamed `freeMemory` for 64%, which `perf` did not bear out.
 - **Trimming the native heap gains nothing.** Workers without it peaked at 5.3 and 6.2 GB, and with it every 5 or 30 s at 5.7 and 5.6. By then, dropped input buffers were given back at once (`7096403e`).
+
+## The estimate, step by step
+
+This is the estimate for 2 trillion rows a side on 256 eight-core workers, as [the manual](../docs/sizing.md) gave it after that run.
+
+| Step | Basis | Minutes |
+|---|---|---|
+| All of the workers' computing | 1,210 CPU hours, on cores that are 98% busy, as they were in the scans | 36.1 |
+| Waiting for the first scans, and for the last | An estimate | 1.0 |
+| Comparing | Simulated | 0.2 |
+| Naming 1,000 bad rows in every shard | 500,000 requests to one prefix | 1.5 |
+| Listing again | Simulated | 0.5 |

@@ -58,3 +58,11 @@ In the archive it counts for nothing, since no other engine reads it.
 **Old dates.** Hive, and Spark in its legacy mode, use the Julian calendar before 1582-10-15, and Spark uses other zone
 offsets before 1900. Such values are read as the writer meant them. They are faults if the footer does not name the calendar
 or the zone, or if it has Hive's `writer.time.zone` from a writer that is neither Hive nor Trino. In a few zones, whose early history has been revised since Spark recorded it, they give a MISMATCH.
+
+## Four writers, in full
+
+- **DuckDB** stores `infinity` as the greatest date or timestamp, which is understood. Version 2.0 writes each 24 hours of an interval as a day, which gives a MISMATCH, so cast such a column to text.
+- **pandas** can keep an integer index only in the footer. It counts as a column in the source, but not in the archive, since no other engine reads it.
+  Without a name it is called `__index_level_0__`, and the job need not mention it if it counts the rows from 0.
+- **Polars** stores its `Int128` as 16 plain bytes, which no other engine reads as a number, so it is refused as one. Cast it to `String` on both sides, and give it the type `decimal`.
+- **Hive and Spark** may write old dates in the Julian calendar. These are read as the writer meant them, and refused if the footer does not name the calendar or the zone. So are instants before 1900 in the few zones, such as CET, that have been revised since Spark recorded them. Write those with Spark's rebase modes set to `CORRECTED`.
