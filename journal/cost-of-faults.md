@@ -98,7 +98,7 @@ took 88 to 108 s until they listened, and no status came within 120 s. So the ti
 The four cases of `OpenSilencesTest` each have [two histories that the nodes cannot tell apart](marks-that-cannot-mislead.md#the-silences-that-stay), so none has a safe cure.
 The field `throttled` also carries the notice of a store that hangs. It keeps its name, since 0.6.0's API has it.
 
-## The costs in 0.8.0
+## Each cost, as last measured
 
 `tools/faults costs KIND --dir DIR` times one fault while three control nodes and six workers verify 6,144 files in a slow, imitated store.
 These are one to three runs each, on a 32-core AMD EPYC VM with a load of 20 to 70. The first seven had eight of its cores.

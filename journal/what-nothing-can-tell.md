@@ -68,6 +68,7 @@ For three rows, the fact lies outside everything that the command is given. We b
 | Case | Why it looks sound |
 |---|---|
 | A row without a list comes back in a top-up. | Only a sum of its hash with others is left, which says nothing of one row. See [the two worlds](rows-without-a-list.md). |
+| A file server hides just the rows of an open erasure. | It answers like an archive from which they were deleted. The erasure closes, and audits fail once the rows show again. |
 | The store hides an archive file from every listing. | Only a request for its exact name would show it, and nothing gives that name. |
 | A file's bytes change under the same version. | Its listing equals that of an unchanged file. Only reading it again shows the change, which is what an audit does. See [skipping files](skipping-files.md). |
 | All old control nodes run on through a recovery. | While they reach neither the work store nor a recovered node, they see what a sound cluster sees during an outage of its store. Silencing both is possible, so this one is a choice. See [the lease](epoch-lease.md). |
