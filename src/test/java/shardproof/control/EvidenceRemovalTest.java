@@ -29,6 +29,7 @@ import shardproof.api.Request;
 import shardproof.api.UnavailableException;
 import shardproof.common.BadInputException;
 import shardproof.common.Sha256;
+import shardproof.control.WatchedStore.Moment;
 import shardproof.ledger.Command;
 import shardproof.manifest.Manifest;
 
@@ -61,6 +62,22 @@ class EvidenceRemovalTest extends OnSite {
                 .doesNotContain(first.substring(Manifest.PREFIX.length()))
                 .isEqualTo(inHistory());
         assertThat(site.tallies()).hasSize(Site.SHARDS);
+    }
+
+    @Test
+    void aTallyGoesWithoutAReadOfEveryRoot() throws IOException {
+        Set<String> unread = new ConcurrentSkipListSet<>();
+        for (int generation = 0; generation < 24; generation++) {
+            site.write(Site.archive(1), Row.range(1, 1, 20 + generation));
+            site.verify().shards().forEach(shard -> unread.add(shard.manifest().substring(Manifest.PREFIX.length())));
+        }
+        unread.forEach(root -> site.store.always(Moment.BEFORE_EVIDENCE_READ, root, () -> unread.remove(root)));
+
+        site.write(Site.archive(1), Row.all(1));
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+
+        assertThat(site.tallies()).hasSize(Site.SHARDS);
+        assertThat(unread).isNotEmpty();
     }
 
     @Test

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -29,10 +30,15 @@ import shardproof.task.ScanResult;
  * The parts of manifests that the ledger names itself. The nodes name more.
  *
  * @param roots newer ones first
+ * @param tallies to which no node leads. A list that 0.8.0 stored has them among its pages.
  */
-public record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<String> pages) {
+public record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<String> pages, Set<String> tallies) {
+    public EvidenceNames {
+        tallies = Objects.requireNonNullElse(tallies, Set.of());
+    }
+
     static EvidenceNames empty() {
-        return new EvidenceNames(new LinkedHashSet<>(), new LinkedHashSet<>(), new HashSet<>());
+        return new EvidenceNames(new LinkedHashSet<>(), new LinkedHashSet<>(), new HashSet<>(), new HashSet<>());
     }
 
     /** It loads the job's results. A job that is gone names nothing. */
@@ -72,6 +78,7 @@ public record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<Str
         roots.addAll(other.roots);
         archiveNodes.addAll(other.archiveNodes);
         pages.addAll(other.pages);
+        tallies.addAll(other.tallies);
     }
 
     EvidenceNames without(EvidenceNames other) {
@@ -80,11 +87,12 @@ public record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<Str
                 // A sealed node that is still a root needs no search.
                 Sets.difference(archiveNodes, Sets.union(other.archiveNodes, other.roots))
                         .immutableCopy(),
-                Sets.difference(pages, other.pages).immutableCopy());
+                Sets.difference(pages, other.pages).immutableCopy(),
+ Sets.difference(tallies, other.tallies).immutableCopy());
     }
 
     boolean isEmpty() {
-        return roots.isEmpty() && archiveNodes.isEmpty() && pages.isEmpty();
+        return roots.isEmpty() && archiveNodes.isEmpty() && pages.isEmpty() && tallies.isEmpty();
     }
 
     private void add(ShardState shard) {
@@ -98,7 +106,7 @@ public record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<Str
     }
 
     private void add(Custody custody) {
-        custody.tallies().forEach(counted -> pages.add(counted.tally()));
+        custody.tallies().forEach(counted -> tallies.add(counted.tally()));
         custody.obligations().forEach(this::add);
         custody.heirs().forEach(this::add);
     }
@@ -124,7 +132,7 @@ public record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<Str
                 pages.add(outcome.scan().page());
             case ManifestResult.Paged paged -> paged.objects().forEach(pages::add);
             case CompareResult.Compared compared ->
-                Stream.ofNullable(compared.tally()).forEach(pages::add);
+                Stream.ofNullable(compared.tally()).forEach(tallies::add);
             case ProofSums sums -> sums.objects().forEach(pages::add);
             case ManifestResult.Sealed sealed -> archiveNodes.add(sealed.sha256());
             default -> {}

@@ -208,10 +208,10 @@ public final class EvidenceRemoval {
                         (JobState each) -> !each.job().name().equals(own.job().name())))
                 .sortedCopy(jobs)) {
             if (!unused.isEmpty()) {
-                spare(EvidenceNames.of(ledger, job), unused);
+                spare(EvidenceNames.of(ledger, job), unused, dropped.tallies());
             }
         }
-        spare(EvidenceNames.of(ledger.custodies().getLast()), unused);
+        spare(EvidenceNames.of(ledger.custodies().getLast()), unused, dropped.tallies());
         List<List<String>> batches = new ArrayList<>();
         for (String node : large) {
             if (unused.remove(node)) {
@@ -222,9 +222,9 @@ public final class EvidenceRemoval {
         return batches;
     }
 
-    /** A named node that is lost ends the removal, since it may have the same pages. */
-    private void spare(EvidenceNames named, Set<String> unused) throws IOException {
-        walk(named, name -> Optional.of(evidence.get(name)), unused::remove, unused::isEmpty);
+    /** A named node that is lost ends the removal, since it may have the same pages. None is read for a tally's sake. */
+    private void spare(EvidenceNames named, Set<String> unused, Set<String> tallies) throws IOException {
+        walk(named, name -> Optional.of(evidence.get(name)), unused::remove, () -> tallies.containsAll(unused));
     }
 
     /** Visits the names and all that they lead to, until {@code done}.  */
@@ -234,7 +234,7 @@ public final class EvidenceRemoval {
             Consumer<String> visitor,
             BooleanSupplier done)
             throws IOException {
-        Iterables.concat(names.roots(), names.archiveNodes(), names.pages()).forEach(visitor);
+        Iterables.concat(names.roots(), names.archiveNodes(), names.pages(), names.tallies()).forEach(visitor);
         Set<String> archiveNodes = new LinkedHashSet<>(names.archiveNodes());
         Consumer<byte[]> visitNode = content -> {
             Node node = Node.parse(content);
