@@ -129,6 +129,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [`cluster up` waited for a revoked control node](cluster-up-waits-for-revoked-node.md)
 - [Of two revocations at once, one was lost](concurrent-revoke-lost.md)
 - [Bundles at once exhausted the leader's heap](exports-at-once-kill-leader.md) (**left open**)
+- [A follower without the work store swallowed a restore's evidence](follower-without-work-store.md)
 - [Jetty's own rejections were HTML](jetty-errors-are-html.md)
 - [A cluster took a job whose status it then refused](job-too-large-for-status.md)
 - [A restart waits for an absent node whose mark was deleted](known-k31-missing-marks.md)
@@ -244,6 +245,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A doubt about a bucket's rules hid the rule that deleted the archive](doubt-hides-known-expiry.md)
 - [A verdict from before a doubt accounted for its shard for good](doubt-keeps-older-verdicts.md) (**left open**)
 - [Rows with a dropped column were not found after a rewrite](dropped-column-in-other-units.md)
+- [Each repair made the leader read every root](dropped-tally-read-every-root.md)
 - [An earlier verdict passed erased rows](earlier-verdict-passes-erased-rows.md)
 - [An edit of the job took certified rows out of every audit](edit-hides-certified-rows.md) (**left open**)
 - [An edit of a job lifted the protection of its archive's columns](edit-lifts-chain-rule.md)
@@ -328,6 +330,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [Two different misreads in a row refused a sound file](k41-two-flips-refuse.md)
 - [Released keys were `extra` in a rewritten copy of the archive](k5-rewritten-copy-lists-released-keys.md) (**left open**)
 - [A finding missed a job that reached the file under another path](k6-bad-file-under-another-path.md)
+- [Programs written for 0.8.0 could no longer move key indexes](key-transfer-needed-offset.md)
 - [A release was recorded although its caller had been killed](killed-caller-is-recorded.md) (**left open**)
 - [A killed erasure lost its tally, and a later acceptance undid it](killed-erase-loses-tally.md)
 - [A killed withdrawal left another erasure without its remainder](killed-withdraw-loses-other-erasure.md)

@@ -493,15 +493,15 @@ public sealed interface Request<R> {
     /**
      * Reads a piece of one run of a key index that an {@link Export} names. The reply is empty if the work store has lost it.
      *
-     * @param offset 0, or where the last piece has ended
+     * @param offset 0, or where the last piece has ended. Without it, the piece is the whole run.
      */
     @Route("/v1/export-keys")
-    record ExportKeys(String name, Ref run, long offset) implements Transfer<Reply.Content> {}
+    record ExportKeys(String name, Ref run, @Nullable Long offset) implements Transfer<Reply.Content> {}
 
     /** Keeps such a run, as after an {@link Import}. Its pieces come in order, and the first holds at least its index. */
     @SuppressWarnings("ArrayRecordComponent")
     @Route("/v1/import-keys")
-    record ImportKeys(Ref run, long offset, byte[] bytes) implements Transfer<Reply.Done> {}
+    record ImportKeys(Ref run, @Nullable Long offset, byte[] bytes) implements Transfer<Reply.Done> {}
 
     /** A step in fetching every offending key. */
     sealed interface OfFullList<R> extends Request<R> {

@@ -130,7 +130,7 @@ public final class ControlNode implements Closeable {
                 markFolder,
                 config.recover());
         backend.notices.beginReading(() -> HighWaterMarkStore.findUnmarked(log));
-        WorkStoreCheck.requireWritable(store, markFolder + name + ".started");
+        WorkStoreCheck.requireWritable(store, WorkStoreCheck.startFile(store, config.work(), name));
         backend.notices.awaitFirstReading();
         // Each takes most of a second to set up its libraries, so the log loads while the HTTPS server starts.
         ApiServer.requireFree(resolve(bound.api()));

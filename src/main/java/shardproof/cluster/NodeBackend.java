@@ -135,14 +135,25 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
         return leaderClients.getUnchecked(caller).reporting(answeredIn);
     }
 
-    /** A node that is cut off or catching up may not know of a revocation. One that lags may look for a run in a former scratch. */
+    /** A node that is cut off or catching up may not know of a revocation. One that lags may not know a job, or its present scratch. */
     @Override
     public <R> Optional<R> transfer(Request.Transfer<R> request) {
-        if (health().state() != NodeHealth.State.FOLLOWER || !trustsPeers()) {
+        if (health().state() != NodeHealth.State.FOLLOWER
+                || !trustsPeers()
+                || (request instanceof Request.ExportKeys keys && ledger.find(keys.name()) == null)
+                || !sharesLeadersWorkStore()) {
             return Optional.empty();
         }
         return Optional.of(new Transfers(store, config.work(), ledger).answer(request))
                 .filter(reply -> !(reply instanceof Reply.Content piece && piece.bytes().length == 0));
+    }
+
+    /** Otherwise a node without its mount would keep a restore's evidence where no other finds it. */
+    private boolean sharesLeadersWorkStore() {
+        return Optional.ofNullable(replica)
+                .flatMap(ReplicatedLog::leader)
+                .filter(leader -> WorkStoreCheck.hasStartedOn(store, config.work(), leader))
+                .isPresent();
     }
 
     @Override

@@ -14,6 +14,7 @@ import shardproof.common.Code;
 import shardproof.common.Failures;
 import shardproof.store.Store;
 import shardproof.store.StoreAccessException;
+import shardproof.workstore.EvidenceStore;
 
 /**
  * Keeps a control node from starting on a work store that denies it writes. A store that is down, slow or full is no
@@ -24,6 +25,21 @@ final class WorkStoreCheck {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private WorkStoreCheck() {}
+
+    /** The file that a node writes as it starts. */
+    static String startFile(Store store, String workFolder, String node) {
+        return new EvidenceStore(store, workFolder).markFolder() + node + ".started";
+    }
+
+    /** False after a wipe too, and if the store does not answer. */
+    static boolean hasStartedOn(Store store, String workFolder, String node) {
+        try {
+            var _ = store.read(startFile(store, workFolder, node));
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
 
     static void requireWritable(Store store, String path) {
         var write = new FutureTask<>(() -> {

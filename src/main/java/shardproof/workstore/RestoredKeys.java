@@ -33,8 +33,12 @@ public record RestoredKeys(Store store, String workFolder) {
 
     /** A piece of a run, from the job's scratch or from here. Empty if neither has it whole. See {@link Scratch#findPiece}. */
     public Optional<byte[]> findPiece(String jobId, Ref run, long offset) throws IOException {
-        Optional<byte[]> own = new Scratch(store, workFolder, jobId).findPiece(run, offset, PIECE_BYTES);
-        return own.isPresent() ? own : restored().findPiece(run, offset, PIECE_BYTES);
+        return findPiece(jobId, run, offset, PIECE_BYTES);
+    }
+
+    public Optional<byte[]> findPiece(String jobId, Ref run, long offset, int pieceBytes) throws IOException {
+        Optional<byte[]> own = new Scratch(store, workFolder, jobId).findPiece(run, offset, pieceBytes);
+        return own.isPresent() ? own : restored().findPiece(run, offset, pieceBytes);
     }
 
     /** Keeps a run from a job's scratch, unless it is lost. */

@@ -13,10 +13,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import shardproof.api.JobStatus;
+import shardproof.api.Request;
+import shardproof.control.custody.export.JobExport;
 import shardproof.evidence.Bundle;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
 import shardproof.reconcile.Verdict;
+import shardproof.rules.custody.ProofRule;
+import shardproof.workstore.Ref;
 import shardproof.workstore.RestoredKeys;
 
 /** Jobs whose tasks and evidence travel in batches and in pieces. */
@@ -32,7 +36,7 @@ class LargeBundleTest extends OnRestores {
             """;
 
     @Test
-    void aKeyIndexOfSeveralPiecesIsRestoredWhole() throws IOException {
+    void aKeyIndexOfSeveralPiecesIsRestoredWhole() throws Exception {
         write("shards/0/part.parquet", LongStream.range(0, 1_500_000));
         write("all/part.parquet", LongStream.range(0, 1_500_000).map(id -> 1_499_999 - id));
         site.verifyAs(JOB.formatted(1));
@@ -44,10 +48,27 @@ class LargeBundleTest extends OnRestores {
                 .orElseThrow();
         byte[] index = Files.readAllBytes(run);
         assertThat(index.length).isGreaterThan(2 * RestoredKeys.PIECE_BYTES);
+        JobExport export =
+                JobExport.parse(site.call(new Request.Export("notes")).bytes());
+        Ref ref = ProofRule.keptKeys(export.owed())
+                .flatMap(keys -> keys.runs().stream())
+                .filter(each -> run.endsWith(each.sha256()))
+                .findAny()
+                .orElseThrow();
+        assertThat(site.call(new Request.ExportKeys("notes", ref, null)).bytes())
+                .as("without an offset, as 0.8.0 was asked")
+                .isEqualTo(index);
+
+        loseTheState();
+        site.call(new Request.ImportKeys(ref, null, index));
+        assertRestoredKeysAre(index);
 
         loseTheState();
         restore(bundle);
+        assertRestoredKeysAre(index);
+    }
 
+    private void assertRestoredKeysAre(byte[] index) throws IOException {
         assertThat(site.filesBelow("state"))
                 .filteredOn(file -> file.toString().contains(RestoredKeys.FOLDER))
                 .singleElement()

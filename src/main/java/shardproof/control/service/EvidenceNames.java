@@ -88,7 +88,7 @@ public record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<Str
                 Sets.difference(archiveNodes, Sets.union(other.archiveNodes, other.roots))
                         .immutableCopy(),
                 Sets.difference(pages, other.pages).immutableCopy(),
- Sets.difference(tallies, other.tallies).immutableCopy());
+                Sets.difference(tallies, other.tallies).immutableCopy());
     }
 
     boolean isEmpty() {

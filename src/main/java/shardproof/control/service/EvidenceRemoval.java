@@ -234,7 +234,8 @@ public final class EvidenceRemoval {
             Consumer<String> visitor,
             BooleanSupplier done)
             throws IOException {
-        Iterables.concat(names.roots(), names.archiveNodes(), names.pages(), names.tallies()).forEach(visitor);
+        Iterables.concat(names.roots(), names.archiveNodes(), names.pages(), names.tallies())
+                .forEach(visitor);
         Set<String> archiveNodes = new LinkedHashSet<>(names.archiveNodes());
         Consumer<byte[]> visitNode = content -> {
             Node node = Node.parse(content);

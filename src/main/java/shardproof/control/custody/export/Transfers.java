@@ -1,5 +1,7 @@
 package shardproof.control.custody.export;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -25,6 +27,9 @@ import shardproof.workstore.RestoredKeys;
 public record Transfers(Store store, String workFolder, Ledger ledger) {
     /** A reply takes no further objects once it has so many bytes. */
     private static final int REPLY_BYTES = 4 << 20;
+
+    /** A run that is asked for whole passes through the heap. */
+    private static final int WHOLE_RUN_BYTES = 64 << 20;
 
     private static final int READS_AT_ONCE = 16;
     private static final byte[] LOST = {};
@@ -84,25 +89,29 @@ public record Transfers(Store store, String workFolder, Ledger ledger) {
     }
 
     private Reply.Content export(Request.ExportKeys request) throws IOException {
-        requireWellFormed(request.run(), request.offset(), 1);
-        JobState job = ledger.find(request.name());
-        return new Reply.Content(
-                job == null
-                        ? LOST
-                        : keys().findPiece(job.context().id(), request.run(), request.offset())
-                                .orElse(LOST));
+        Ref run = request.run();
+        boolean whole = request.offset() == null;
+        long offset = requireNonNullElse(request.offset(), 0L);
+        requireWellFormed(run, offset, 1);
+        if (whole && run.bytes() > WHOLE_RUN_BYTES) {
+            throw new BadInputException("a run of over " + WHOLE_RUN_BYTES + " bytes comes in pieces; give an offset");
+        }
+        String job = ledger.state(request.name()).context().id();
+        return new Reply.Content(keys().findPiece(job, run, offset, whole ? WHOLE_RUN_BYTES : RestoredKeys.PIECE_BYTES)
+                .orElse(LOST));
     }
 
     private Reply.Done keep(Request.ImportKeys request) throws IOException {
         Ref run = request.run();
         byte[] piece = request.bytes();
-        requireWellFormed(run, request.offset(), piece.length);
-        if (request.offset() == 0
+        long offset = requireNonNullElse(request.offset(), 0L);
+        requireWellFormed(run, offset, piece.length);
+        if (offset == 0
                 && (piece.length < run.indexBytes()
                         || !Sha256.hex(Arrays.copyOf(piece, run.indexBytes())).equals(run.sha256()))) {
             throw new BadInputException("the bytes are not those of the run " + run.sha256());
         }
-        if (!keys().putPiece(run, request.offset(), piece)) {
+        if (!keys().putPiece(run, offset, piece)) {
             throw new UnavailableException(
                     "the work store lacks an earlier piece of the run " + run.sha256() + "; try again");
         }
