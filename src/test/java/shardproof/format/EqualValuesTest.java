@@ -66,6 +66,20 @@ class EqualValuesTest {
                 text("v", "-7"));
     }
 
+    /** A batch whose decimals all have one length is converted at once. */
+    @Test
+    void theLengthOfADecimalsNeighboursMakesNoDifference() throws FileFault {
+        List<List<String>> expected =
+                Tables.read(new TestFile(longs("v", -7, 256, 0, -25_600).decimal(9, 2)).segment());
+        for (String stored : List.of("f9 0100 00 9c00", "fff9 0100 0000 9c00", "fff9 0100 0000 ffffffffffffffff9c00")) {
+            Object[] values =
+                    Arrays.stream(stored.split(" ")).map(EqualValuesTest::bytes).toArray();
+            TestColumn column = new TestColumn("v", Type.BYTE_ARRAY, values).decimal(9, 2);
+
+            assertThat(Tables.read(new TestFile(column).segment())).as(stored).isEqualTo(expected);
+        }
+    }
+
     @Test
     void unsignedIntegersAreNeverNegative() throws FileFault {
         allRead(

@@ -16,8 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.function.ToIntFunction;
+import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 import org.apache.arrow.flatbuf.Decimal;
 import org.apache.arrow.flatbuf.Duration;
@@ -246,6 +248,27 @@ class MisleadingArchiveTest {
             refused(with(column, exact.setMax_value(decimal.apply(1501))), "exact");
             refused(with(column, exact.setMax_value(decimal.apply(1499))), "leaves out");
         }
+    }
+
+    @Test
+    void anyEqualEntryOfADictionaryHoldsABoundIfSomeRowUsesIt() throws FileFault {
+        Object[] entries =
+                DoubleStream.of(0.0, -0.0, 5).mapToObj(Double::doubleToLongBits).toArray();
+        Statistics exact = new Statistics().setMin_value(plain(0)).setIs_min_value_exact(true);
+        IntFunction<byte[]> allRowsUse =
+                entry -> new TestFile(new TestColumn("v", Type.DOUBLE, entries).encoded(Encoding.RLE_DICTIONARY))
+                        .editValues(_ -> new byte[] {2, 3 << 1, (byte) entry})
+                        .editFooter(footer -> footer.row_groups
+                                .getFirst()
+                                .columns
+                                .getFirst()
+                                .meta_data
+                                .setStatistics(exact))
+                        .bytes();
+
+        sound(allRowsUse.apply(0));
+        sound(allRowsUse.apply(1));
+        refused(allRowsUse.apply(2), "exact");
     }
 
     @Test

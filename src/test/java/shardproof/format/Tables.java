@@ -71,7 +71,7 @@ public final class Tables {
             throws FileFault {
         Read whole;
         try {
-            whole = read(file, columns, options, path, RowReader.RowGroups.ALL);
+            whole = read(file, columns, options, path, RowReader.RowGroups.ALL, 0);
         } catch (FileFault fault) {
             assertThatThrownBy(() -> readInParts(file, columns, options, path), "in parts, %s", fault.getMessage())
                     .isInstanceOf(FileFault.class);
@@ -105,7 +105,7 @@ public final class Tables {
         FileFault deferred = null;
         Set<Flaw> warnings = new HashSet<>();
         for (int part = 0; part < parts; part++) {
-            Read read = read(file, columns, options, path, shared.part(part));
+            Read read = read(file, columns, options, path, shared.part(part), rows.size());
             rows.addAll(read.rows);
             warnings.addAll(read.warnings);
             deferred = deferred != null ? deferred : read.deferred;
@@ -114,12 +114,20 @@ public final class Tables {
     }
 
     private static Read read(
-            MemorySegment file, List<Column> columns, ReadOptions options, PathValues path, RowReader.RowGroups groups)
+            MemorySegment file,
+            List<Column> columns,
+            ReadOptions options,
+            PathValues path,
+            RowReader.RowGroups groups,
+            int firstRow)
             throws FileFault {
         List<List<String>> rows = new ArrayList<>();
         Encoder encoder = new Encoder();
         try (RowReader reader = new ParquetReader(columns)) {
             RowReader.Result result = reader.read(FileContent.of(file), options, path, groups, batch -> {
+                assertThat(batch.firstRow())
+                        .as("the number of a batch's first row")
+                        .isEqualTo(firstRow + rows.size());
                 for (int row = 0; row < batch.size(); row++) {
                     List<byte[]> values = new ArrayList<>();
                     for (int column = 0; column < columns.size(); column++) {

@@ -110,6 +110,18 @@ class LargeFileTest {
                 .returns(alone.page(), ScanResult.Scanned::page);
     }
 
+    /** With an idle core, a row group of this size is cut within a page. */
+    @Test
+    void threadsThatShareOneRowGroupGiveTheSameDigestsAndKeys() throws IOException {
+        Files.write(file, content(52_001));
+        ScanResult.Scanned alone = (ScanResult.Scanned) scan(AMPLE_HEAP);
+        slots = 3;
+
+        assertThat((ScanResult.Scanned) scan(SMALL_HEAP))
+                .returns(52_001L, ScanResult.Scanned::rows)
+                .returns(alone.checksum(), ScanResult.Scanned::checksum);
+    }
+
     @Test
     void aWrongReadInAnyPassLeavesNoTrace() throws IOException {
         Result sound = scan(AMPLE_HEAP);
