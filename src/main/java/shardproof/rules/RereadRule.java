@@ -13,9 +13,9 @@ public final class RereadRule {
 
     /**
      * The ids of the fewest reads that make up the share, oldest first. What was read since the audit's start counts towards
-     * it, so that a new leader does not take a second share.
+     * it, so that a new leader does not take a second share. A wrong clock has dated any read after now, so those are all due.
      */
-    public static List<String> due(List<Read> reads, double share, long startMillis) {
+    public static List<String> due(List<Read> reads, double share, long startMillis, long nowMillis) {
         double left = share * (double) reads.stream().mapToLong(Read::bytes).sum()
                 - (double) reads.stream()
                         .filter(read -> read.atMillis >= startMillis)
@@ -25,11 +25,10 @@ public final class RereadRule {
         for (Read read : reads.stream()
                 .sorted(Comparator.comparingLong(Read::atMillis).thenComparing(Read::id))
                 .toList()) {
-            if (left <= 0 || read.atMillis >= startMillis) {
-                break;
+            if (read.atMillis > nowMillis || (left > 0 && read.atMillis < startMillis)) {
+                due.add(read.id);
+                left -= (double) read.bytes;
             }
-            due.add(read.id);
-            left -= (double) read.bytes;
         }
         return due;
     }

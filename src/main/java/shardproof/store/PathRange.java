@@ -63,10 +63,6 @@ public record PathRange(@Nullable String after, @Nullable String upTo) {
         return holds(path, BYTE_ORDER) && holds(path, FOLDER_ORDER);
     }
 
-    public boolean holdsInByteOrder(String path) {
-        return holds(path, BYTE_ORDER);
-    }
-
     /** Whether the range holds {@code path} on a store that lists folder by folder. */
     public boolean holdsInFolderOrder(String path) {
         return holds(path, FOLDER_ORDER);

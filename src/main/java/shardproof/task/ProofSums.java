@@ -18,7 +18,7 @@ import shardproof.reconcile.Digest;
  * How a {@link ProofTask} ended.
  *
  * @param rows by shard, the digest of the picked rows, if there were any
- * @param misplaced the shards of which a picked row contradicts its file's path
+ * @param misplaced the shards of which a query may miss a picked row, as if it contradicts its file's path
  * @param pages list the files that hold the picked rows
  * @param erased what the pick's erasures have changed to give {@code rows}
  */
@@ -33,6 +33,11 @@ public record ProofSums(Map<Integer, Digest> rows, Set<Integer> misplaced, List<
 
     public ProofSums(Map<Integer, Digest> rows, Set<Integer> misplaced, List<Page> pages) {
         this(rows, misplaced, pages, SelectedSums.NONE);
+    }
+
+    /** Sums with which no others give these shards' rows. */
+    public static ProofSums against(Collection<Integer> shards) {
+        return new ProofSums(Map.of(), new TreeSet<>(shards), List.of());
     }
 
     /** The sums of the stored rows, once some erasures have made these changes. */

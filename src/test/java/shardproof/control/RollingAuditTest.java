@@ -91,6 +91,18 @@ class RollingAuditTest extends OnErasures {
         assertThat(Set.copyOf(site.takeReads())).hasSize(FILES);
     }
 
+    @Test
+    void aScanThatACheckReplacesMeanwhileKeepsItsTime() throws Exception {
+        String released = audit(0.04).lastAudit().oldestRead();
+        site.store.once(WatchedStore.Moment.BEFORE_STATUS, "/archive/", 1, () -> {
+            site.write(file(0) + ".old/_SUCCESS", "");
+            site.write("archive/workspace=0/_SUCCESS", "");
+            site.check(0, null);
+        });
+
+        assertThat(audit(0.04).lastAudit().oldestRead()).isEqualTo(released);
+    }
+
     private JobStatus audit(Double share) throws InterruptedException {
         var request = new Request.Audit(site.job(), null, null, false, Map.of(), null, share);
         return AuditRun.complete(

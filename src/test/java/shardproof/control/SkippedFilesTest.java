@@ -33,9 +33,11 @@ import shardproof.input.Inputs;
 import shardproof.input.delta.EditableDelta;
 import shardproof.input.iceberg.EditableIceberg;
 import shardproof.input.table.EditableTable;
+import shardproof.job.FileRole;
 import shardproof.manifest.FileEntry;
 import shardproof.manifest.Manifest;
 import shardproof.store.Place;
+import shardproof.task.ScanResult;
 
 /** Three waves of one table. Wave n has the ids 10n + 1 to 10n + 3, and one archive file for each workspace. */
 class SkippedFilesTest extends OnErasures {
@@ -315,6 +317,22 @@ class SkippedFilesTest extends OnErasures {
 
         table.rollBack();
         assertThat(verdicts(verify(1))).containsOnly(MISMATCH);
+    }
+
+    @Test
+    void anotherWavesOldScanMakesNoReadLookOlder() throws Exception {
+        verify(0);
+        release(1);
+        long audited = System.currentTimeMillis();
+        audit();
+
+        site.write(file(2, 0) + "-late", rows(5, 0));
+        verify(1);
+
+        assertThat(ledger().results("wave1").values())
+                .filteredOn(kept -> kept.owner() == FileRole.ARCHIVE && kept.result() instanceof ScanResult.Scanned)
+                .singleElement()
+                .matches(kept -> kept.readAtMillis() >= audited);
     }
 
     private JobStatus verify(int wave) throws IOException {

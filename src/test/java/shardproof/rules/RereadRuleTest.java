@@ -14,14 +14,19 @@ class RereadRuleTest {
 
     @Test
     void theOldestReadsAreDueUntilTheyMakeUpTheShare() {
-        assertThat(RereadRule.due(READS, 0.001, 9)).containsExactly("a");
-        assertThat(RereadRule.due(READS, 0.25, 9)).containsExactly("a", "b");
-        assertThat(RereadRule.due(READS, 1, 9)).containsExactly("a", "b", "c", "d");
+        assertThat(RereadRule.due(READS, 0.001, 9, 9)).containsExactly("a");
+        assertThat(RereadRule.due(READS, 0.25, 9, 9)).containsExactly("a", "b");
+        assertThat(RereadRule.due(READS, 1, 9, 9)).containsExactly("a", "b", "c", "d");
     }
 
     @Test
     void whatTheAuditHasReadAlreadyCountsTowardsIt() {
-        assertThat(RereadRule.due(READS, 0.125, 4)).isEmpty();
-        assertThat(RereadRule.due(READS, 0.25, 4)).containsExactly("a");
+        assertThat(RereadRule.due(READS, 0.125, 4, 9)).isEmpty();
+        assertThat(RereadRule.due(READS, 0.25, 4, 9)).containsExactly("a");
+    }
+
+    @Test
+    void readsThatAWrongClockHasDatedAreAllDue() {
+        assertThat(RereadRule.due(READS, 0.001, 2, 2)).containsExactly("c", "d");
     }
 }

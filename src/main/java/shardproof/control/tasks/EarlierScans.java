@@ -59,11 +59,6 @@ final class EarlierScans {
                     stamp, scans.stream().map(Known::segment).toList());
         }
 
-        /** A time since which every file that it may skip has been read. */
-        long readAtMillis() {
-            return scans.stream().mapToLong(Known::readAtMillis).min().orElse(Long.MAX_VALUE);
-        }
-
         /** A task may wait for hours, and a finding in that time has not reached it. Nor has this offer, if an earlier leader sent it. */
         boolean stillCovers(ScanResult.Scanned result) {
             String doubts = result.extents() == null ? null : result.extents().doubts();
@@ -74,7 +69,7 @@ final class EarlierScans {
     }
 
     /** {@code work} is held so that the ledger need not load it again for each look at the scan. */
-    private record Known(String job, String id, Segment segment, long readAtMillis, FinishedWork work) {}
+    private record Known(String job, String id, Segment segment, FinishedWork work) {}
 
     /** Has each job's scans by their first paths. */
     private record Index(ExtentStamp stamp, List<NavigableMap<String, Known>> byJob) {}
@@ -166,7 +161,7 @@ final class EarlierScans {
                     && (listed == null || listed.contains(scan.chunk()))) {
                 byFirst.put(
                         scan.chunk().span().first(),
-                        new Known(name, id, Segment.of(job.context(), scan), kept.readAtMillis(), work));
+                        new Known(name, id, Segment.of(job.context(), scan), work));
             }
         });
         return ImmutableSortedMap.copyOf(byFirst);

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -70,9 +71,9 @@ final class KeptResults {
     }
 
     /** See {@link KeptResult#readAtMillis}. */
-    long readAtMillis(String id) {
+    OptionalLong readAtMillis(String id) {
         KeptResult kept = kept(id);
-        return kept == null ? 0 : kept.readAtMillis();
+        return kept == null ? OptionalLong.empty() : OptionalLong.of(kept.readAtMillis());
     }
 
     private @Nullable KeptResult kept(String id) {

@@ -1,6 +1,5 @@
 package shardproof.control.tasks;
 
-import com.google.common.primitives.Longs;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
@@ -68,6 +68,9 @@ public final class ScanCache {
 
     /** By first path, the pages of the scans that this run has forgotten for their age. */
     private final Map<String, String> rereadPages = new HashMap<>();
+
+    /** No read that such a run has spared is older. It stands for the time of a scan that a check has replaced since. */
+    private long oldestSparedMillis;
 
     private BiConsumer<Chunk, Refusal> onFinding = (_, _) -> {};
     private boolean anyScannedAhead;
@@ -170,7 +173,7 @@ public final class ScanCache {
                 _ -> new Flight(
                         again ? session.environment.randomId() : taskId(id, chunk),
                         chunk,
-                        readAtMillis(chunk, base, offer)));
+                        readAtMillis(chunk, base)));
         return session.tasks
                 .runOnce(
                         flight.taskId,
@@ -195,8 +198,11 @@ public final class ScanCache {
                         : CompletableFuture.failedFuture(failure));
     }
 
-    /** A file that is inherited or skipped keeps its time. An earlier leader may have begun the task, but not before its run. */
-    private long readAtMillis(Chunk chunk, @Nullable Kept base, EarlierScans.@Nullable Offer offer) {
+    /**
+     * An inherited file keeps its time. A skipped one has none of the job's rows, and its time would spread from job to job
+     * and keep rolling audits from other files. An earlier leader may have begun the task, but not before its run.
+     */
+    private long readAtMillis(Chunk chunk, @Nullable Kept base) {
         if (chunk.owner() != FileRole.ARCHIVE) {
             return 0;
         }
@@ -204,17 +210,16 @@ public final class ScanCache {
                 .readyRuns();
         Command.Stamp since = runs.isEmpty()
                 ? session.environment.stamp("")
-                : runs.lastEntry().getValue().stamp();
-        return Longs.min(
+                : runs.firstEntry().getValue().stamp();
+        return Math.min(
                 Instant.parse(since.at()).toEpochMilli(),
-                base == null ? Long.MAX_VALUE : results.readAtMillis(base.id()),
-                offer == null ? Long.MAX_VALUE : offer.readAtMillis());
+                base == null ? Long.MAX_VALUE : results.readAtMillis(base.id()).orElse(0));
     }
 
-    /** A time since which all files of these scans have been read; {@code latest} if that is earlier. */
+    /** A time since which all files with rows in these scans have been read; {@code latest} if that is earlier. */
     public Instant oldestRead(List<ScanResult.Scanned> scans, Instant latest) {
         return Instant.ofEpochMilli(scans.stream()
-                .mapToLong(scan -> results.readAtMillis(keptId(scan)))
+                .mapToLong(scan -> results.readAtMillis(keptId(scan)).orElse(oldestSparedMillis))
                 .reduce(latest.toEpochMilli(), Math::min));
     }
 
@@ -231,7 +236,17 @@ public final class ScanCache {
                     reads.add(new RereadRule.Read(id, outcome.scan().chunk().bytes(), kept.readAtMillis()));
                 }
             });
-            List<String> due = RereadRule.due(reads, share, since.toEpochMilli());
+            Instant now = Instant.parse(session.environment.stamp("").at());
+            List<String> due = RereadRule.due(reads, share, since.toEpochMilli(), now.toEpochMilli());
+            Set<String> forgotten = Set.copyOf(due);
+            oldestSparedMillis = LongStream.concat(
+                            reads.stream()
+                                    .filter(read -> !forgotten.contains(read.id()))
+                                    .mapToLong(RereadRule.Read::atMillis),
+                            flights.values().stream()
+                                    .filter(flight -> flight.chunk.owner() == FileRole.ARCHIVE)
+                                    .mapToLong(flight -> flight.readAtMillis))
+                    .reduce(since.toEpochMilli(), Math::min);
             due.stream()
                     .map(id -> Objects.requireNonNull(scans.get(id)))
                     .forEach(scan -> rereadPages.put(scan.chunk().span().first(), scan.page()));

@@ -31,6 +31,7 @@ import shardproof.job.Locations;
 import shardproof.manifest.FileEntry;
 import shardproof.manifest.Page;
 import shardproof.manifest.Span;
+import shardproof.store.PathRange;
 import shardproof.store.Place;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
@@ -96,7 +97,12 @@ public record ProofRunner(TaskContext context, TaskStores stores, InputReader re
         var archive =
                 new ArchiveListing(context, task.layout(), reading.ownSettings() ? reading.table() : task.layout());
         Input<?> input = archive.input();
-        Map<StoredFile, Split> splits = Maps.uniqueIndex(list(archive, task), Split::identity);
+        List<Split> inRange = list(archive, task);
+        if (inRange == null) {
+            // What stops this listing, such as a table's log, speaks against the files of the other ranges too.
+            return task.range().equals(PathRange.ALL) ? ProofSums.NONE : ProofSums.against(task.shards());
+        }
+        Map<StoredFile, Split> splits = Maps.uniqueIndex(inRange, Split::identity);
         List<StoredFile> listed = List.copyOf(splits.keySet());
         Set<String> excluded = new HashSet<>();
         forEachEntry(task.without().pages(), listed, entry -> {
@@ -192,12 +198,12 @@ public record ProofRunner(TaskContext context, TaskStores stores, InputReader re
         return own == null || places.stream().anyMatch(place -> place.admits(own));
     }
 
-    /** A folder that cannot be listed shows no file. */
-    private List<Split> list(ArchiveListing archive, ProofTask.SumListed task) {
+    /** Null if the folder cannot be listed. */
+    private @Nullable List<Split> list(ArchiveListing archive, ProofTask.SumListed task) {
         Input<?> input = archive.input();
         try {
             if (!isAt(context.store, Locations.topFolder(task.layout().archivePath()), task.places())) {
-                return List.of();
+                return null;
             }
             return archive.select(
                     task.range(),
@@ -210,7 +216,7 @@ public record ProofRunner(TaskContext context, TaskStores stores, InputReader re
                                     && input.roleOf(split) instanceof FileRole.Data));
         } catch (IOException e) {
             LoggerFactory.getLogger(ProofRunner.class).debug("The home of an obligation cannot be listed", e);
-            return List.of();
+            return null;
         }
     }
 

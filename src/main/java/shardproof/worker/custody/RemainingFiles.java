@@ -45,7 +45,7 @@ record RemainingFiles(TaskContext context, Manifests manifests) {
         final LongStream.Builder marks = LongStream.builder();
         final List<String> somePaths = new ArrayList<>();
 
-        /** Whether a store that lists folder by folder would show one of them in a neighbouring range. */
+        /** Whether some store would show one of them in a neighbouring range. */
         boolean mayLieOutside;
     }
 
@@ -83,17 +83,17 @@ record RemainingFiles(TaskContext context, Manifests manifests) {
         return pages;
     }
 
-    /** The order of bytes gives each file to exactly one of the ranges that tile a folder. */
+    /** A page's span bounds its files only in the order of its own listing, so a file belongs to its range of either order. */
     private Wanted read(List<Page> pages, Map<Page, Set<Integer>> shardsByPage, PathRange range) throws IOException {
         long step = 1 + pages.stream().mapToLong(page -> page.span().files()).sum() / MOST_KNOWN_PATHS;
         var wanted = new Wanted();
         manifests.readAhead(pages, Page::span, page -> manifests.page(page.sha256()), (page, entries) -> {
             Set<Integer> shards = requireNonNull(shardsByPage.get(page));
             for (FileEntry entry : entries) {
-                if (entry.rows() > 0 && shards.contains(entry.shard()) && range.holdsInByteOrder(entry.path())) {
+                if (entry.rows() > 0 && shards.contains(entry.shard()) && range.mayHold(entry.path())) {
                     long mark = FileIdentities.listed(entry.file());
                     wanted.marks.add(mark);
-                    wanted.mayLieOutside |= !range.holdsInFolderOrder(entry.path());
+                    wanted.mayLieOutside |= !range.surelyHolds(entry.path());
                     // Every so many files would be the same few places in each shard's pages.
                     if (mark % step == 0) {
                         wanted.somePaths.add(entry.path());
