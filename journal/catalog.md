@@ -40,7 +40,7 @@ A worker that holds the hash key and lies on purpose could still shift a digest 
 `PageCuts` cuts an archive into ranges of about 200,000 files, where few pages cross, and each range is a task. Within one, `ParallelListing` lists two pages alone, counts how many known paths they pass, and cuts the rest into pieces of eight pages.
 That works however few of the shards are owed. A task holds 16 bytes a file instead of 96.
 
-Bounds are exact only in one order of listing. A file belongs to a range by its bytes, and a task lists the whole folder if a store that walks folders could show one of its files next door.
+Bounds are exact only in one order of listing. A task answers for the files that its range holds in [either order](bugs/file-at-a-ranges-border.md), and lists the whole folder if some store could show one of them next door.
 
 ### Tallies
 
@@ -52,7 +52,7 @@ Such a shard gets its tally from its first audit, as before. `MergeTenants` now 
 
 ### Rolling audits
 
-The ledger keeps with each segment a time since which all its files have been read. A segment that copies or skips files takes the older time. `audit --reread 4%` forgets the oldest segments that make up that share, and goes on as any audit does.
+The ledger keeps with each segment a time since which all its files have been read. A segment that copies files takes the older time, but [not one that skips them](bugs/wrong-times-of-reads.md). `audit --reread 4%` forgets the oldest segments that make up that share, and goes on as any audit does.
 `RereadRule` counts what has been read since the audit's start, so a new leader takes no second share.
 
 The job's `auditedAt` becomes the oldest read, and not the audit's start. Otherwise `--reread 0.001%` would silence the alarm for overdue audits for ever.

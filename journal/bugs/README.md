@@ -447,6 +447,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A passed audit outlived the revocation of a worker](revocation-spares-last-audit.md)
 - [A revoked worker's false result was certified again for a released shard](revocation-spares-released-source.md)
 - [The rollback witness misses two rollbacks](rollback-witness-gaps.md)
+- [A rolling audit took an earlier read for its own](rolling-audit-took-a-late-report.md)
 - [Nothing read the archive of a source that was deleted on a check](rot-behind-a-checked-source.md)
 - [Rot that a migration read as its source stopped no release](rot-read-as-a-source-is-ignored.md)
 - [An audit fetched a rotten file, and the gate stayed open](rot-seen-by-audit-stops-no-release.md) (**left open**)
@@ -508,6 +509,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A withdrawn redaction stranded the deletion of its rows](withdrawn-redaction-strands-deletion.md)
 - [Workers on one older copy were believed during a later outage of the real store](workers-believed-in-a-later-outage.md)
 - [Workers kept writing to a work store that had been moved](workers-keep-old-work-store.md)
+- [Rolling audits went by wrong times](wrong-times-of-reads.md)
 
 ## `control.runtime`
 
@@ -861,7 +863,9 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 
 ## `worker.custody`
 
+- [No task looked for a file at the border of two ranges](file-at-a-ranges-border.md)
 - [An audit started although an archive object was in cold storage (partly fixed)](k41-cold-object-unseen.md)
+- [A table's log stopped only the range in which it lay](table-log-in-another-range.md)
 
 ## `worker.listing`
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param by the credential that asked
  * @param at when it ended, in ISO 8601. It speaks for the archive as it was at {@code startedAt}.
- * @param oldestRead null if it has read every file. Otherwise it has listed them all, but some were last read this long ago.
+ * @param oldestRead null if it has read every file. Otherwise it has listed them all, but some with the job's rows were last read this long ago.
  * @param allShards false if it was asked about chosen shards only
  * @param warnings what it could not find out
  */

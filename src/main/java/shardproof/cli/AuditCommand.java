@@ -162,7 +162,8 @@ final class AuditCommand extends Subcommand {
         }
         int exitCode = report(file.job(), audit);
         if (ended != null && ended.oldestRead() != null) {
-            remark("All files were listed, and each with the job's rows has been read since " + ended.oldestRead() + ".");
+            remark("All files were listed, and each with the job's rows has been read since " + ended.oldestRead()
+                    + ".");
         }
         if (first == null && ended != null) {
             first = ended.id();

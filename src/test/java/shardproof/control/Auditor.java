@@ -6,6 +6,7 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,14 @@ record Auditor(Site site) implements Api {
 
     JobStatus audit(@Nullable List<Integer> shards) throws InterruptedException {
         return run(new Connection(this, () -> {}), shards, false);
+    }
+
+    /** {@code share} is null for a plain audit. */
+    JobStatus reread(@Nullable Double share) throws InterruptedException {
+        var request = new Request.Audit(site.job(), jobFile().map(), null, false, Map.of(), null, share);
+        return AuditRun.complete(new Connection(this, () -> {}), request, NOWHERE)
+                .ended()
+                .status();
     }
 
     Path bundle() throws IOException {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Api;
@@ -52,6 +53,36 @@ class LateReportTest extends OnSite {
                 site.rot(archive(1), sound);
                 site.verify();
                 assertThat(site.deletable(1)).hasSize(2);
+            }
+        }
+    }
+
+    @Test
+    void norDoesItStandInForTheReadOfARollingAudit() throws Exception {
+        String file = site.path(archive(1)).toString();
+        var first = new CompletableFuture<Report>();
+        Worker.Runner runner = (given, context, beforeFile) -> {
+            Report report = TaskRunner.run(given, context, beforeFile);
+            if (given.task() instanceof ScanTask.Scan scan
+                    && scan.chunk().span().holds(file)) {
+                first.complete(report);
+            }
+            return report;
+        };
+        try (LoneLeader leader = new LoneLeader(site)) {
+            Api api = new DirectApi(leader.control, request -> request);
+            site.use(api);
+            try (var _ = Worker.start(
+                    "test", api, site.store, site.path("spool"), 3, Executors.newCachedThreadPool(), runner)) {
+                site.verifyAndRelease();
+                site.rot(archive(1), Row.file(Row.altered(1)).bytes());
+                site.store.once(
+                        WatchedStore.Moment.BEFORE_LISTING,
+                        "/archive/",
+                        1,
+                        () -> api.call(new Request.Finish("cut-off", List.of(first.join()))));
+
+                assertThat(new Auditor(site).reread(1.0).lastAudit().passed()).isFalse();
             }
         }
     }

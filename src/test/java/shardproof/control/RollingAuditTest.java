@@ -3,20 +3,14 @@ package shardproof.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.Writer;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import shardproof.api.JobStatus;
-import shardproof.api.Request;
-import shardproof.cli.client.AuditRun;
-import shardproof.cli.client.Connection;
 
 /** An archive of three chunks, of which each audit reads one. */
 class RollingAuditTest extends OnErasures {
@@ -104,11 +98,7 @@ class RollingAuditTest extends OnErasures {
     }
 
     private JobStatus audit(Double share) throws InterruptedException {
-        var request = new Request.Audit(site.job(), null, null, false, Map.of(), null, share);
-        return AuditRun.complete(
-                        new Connection(new Auditor(site), () -> {}), request, new PrintWriter(Writer.nullWriter()))
-                .ended()
-                .status();
+        return new Auditor(site).reread(share);
     }
 
     private static String file(int number) {

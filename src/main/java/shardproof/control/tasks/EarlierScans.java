@@ -159,9 +159,7 @@ final class EarlierScans {
             if (kept.result() instanceof ScanResult.Scanned scan
                     && SkipRule.believes(stamp, scan, reading)
                     && (listed == null || listed.contains(scan.chunk()))) {
-                byFirst.put(
-                        scan.chunk().span().first(),
-                        new Known(name, id, Segment.of(job.context(), scan), work));
+                byFirst.put(scan.chunk().span().first(), new Known(name, id, Segment.of(job.context(), scan), work));
             }
         });
         return ImmutableSortedMap.copyOf(byFirst);

@@ -171,9 +171,7 @@ public final class ScanCache {
         Flight flight = flights.computeIfAbsent(
                 id,
                 _ -> new Flight(
-                        again ? session.environment.randomId() : taskId(id, chunk),
-                        chunk,
-                        readAtMillis(chunk, base)));
+                        again ? session.environment.randomId() : taskId(id, chunk), chunk, readAtMillis(chunk, base)));
         return session.tasks
                 .runOnce(
                         flight.taskId,
@@ -254,10 +252,18 @@ public final class ScanCache {
         });
     }
 
-    /** A task from before a finding may still report, even to a later leader, so those after it have other ids. */
+    /** A task from before a finding or a rolling audit may still report, even to a later leader, so those after it have other ids. */
     private String taskId(String id, Chunk chunk) {
         JobState now = chunk.owner() == FileRole.ARCHIVE ? session.ledger.find(session.job.name()) : null;
-        return now == null || now.doubts() == 0 ? id : Json.sha256(id, now.doubts());
+        if (now == null) {
+            return id;
+        }
+        List<String> rolling = now.readyRuns().values().stream()
+                .flatMap(run -> Stream.ofNullable(run.audit()))
+                .filter(audit -> audit.reread() != null)
+                .map(Run.Audit::id)
+                .toList();
+        return now.doubts() == 0 && rolling.isEmpty() ? id : Json.sha256(id, now.doubts(), rolling);
     }
 
     /**
