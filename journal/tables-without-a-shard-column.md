@@ -20,7 +20,7 @@ A stored column wins over both, so that a real `db` is never hidden. A stored va
 
 It is the first rule besides a map that leaves values unplaced. So an edit that takes a shard's value away voids every verdict, since the archive may now hold rows of no shard.
 
-A range on the column is refused. A scan may skip a file by the extent that another job found, and this column's extent depends on the job and not on the file.
+A range on the column is refused, in a job file and in the API. It would only choose shards, and a table that lacks the column could not be filtered by it.
 
 ## Two shards that lead to one table
 

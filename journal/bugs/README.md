@@ -83,6 +83,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [`offenders | head` worked on](offenders-works-on-without-a-reader.md)
 - [One absent certificate stopped the check of all shards](one-absent-certificate-stops-all-shards.md)
 - [A process on one core takes more than 1 GB](one-core-exceeds-a-gigabyte.md)
+- [A job under `rule: origin` could release the last copy of another job's origins](origin-excuses-a-last-copy.md)
 - [A full disk under `--out` exits with 3](out-full-disk-exit-3.md)
 - [A file that was overwritten after its release was deleted](overwritten-file-deleted-by-name.md) (**left open**)
 - [`plan` called a job unready once its first wave was deleted](plan-fails-after-deletion.md)

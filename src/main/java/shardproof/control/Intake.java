@@ -56,6 +56,7 @@ record Intake(
         }
         Job job = request.job();
         new Layout(job).requireNoLogin();
+        job.shardScheme().checkRange(job.range(), job.shardColumn());
         Views.requireShards(job, request.shards());
         Run run = new Run(request.shards(), request.afresh(), request.release(), environment.stamp(caller.name()))
                 .withClientPlaces(Maps.transformValues(request.places(), Place::name));

@@ -108,8 +108,8 @@ public record ShardScheme(
                 : this;
     }
 
-    /** A scan may skip a file by the extent that another job has found, so a range needs a column that only the file decides. */
-    void checkRange(Job.@Nullable Range range, String shardColumn) {
+    /** A source's rows have one origin, so a range on it would only choose shards. */
+    public void checkRange(Job.@Nullable Range range, String shardColumn) {
         require(
                 formula != Formula.ORIGIN || range == null || !range.column().equals(shardColumn),
                 "the range cannot be on the column of the rule origin");

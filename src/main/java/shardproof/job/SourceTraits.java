@@ -23,15 +23,20 @@ public record SourceTraits(Set<String> lacking) {
 
     /** The worst that may be true of a source of which nothing has been read. */
     public static SourceTraits unknown(Job job) {
-        return new SourceTraits(
-                Column.names(job.columns()).stream().filter(job::mayLack).collect(Collectors.toSet()));
+        Column origin = ShardScheme.originOf(job, 0);
+        return new SourceTraits(Column.names(job.columns()).stream()
+                .filter(column ->
+                        job.mayLack(column) || (origin != null && origin.name().equals(column)))
+                .collect(Collectors.toSet()));
     }
 
     /** What a file's path tells, with the worst for all that only its footer could. */
     public static Function<String, SourceTraits> byPath(Job job, Job.Source export) {
         var folders = new FolderValues(job, export.settings(), PathPattern.source(requireNonNull(export.path())));
         SourceTraits unknown = unknown(job);
-        return path -> unknown.having(folders.ofSource(path, 0).pathValues().keySet());
+        // A shard would add its origin, which is the job's word and not the path's.
+        return path -> unknown.having(
+                folders.ofSource(path, FileRole.NO_SHARD).pathValues().keySet());
     }
 
     /** The same once the files are known to have these columns. */

@@ -84,6 +84,44 @@ class OtherShardingsTest {
         site.run("verify", site.job()).expect(2);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 1, 0", "1, 0, 3"})
+    void anArchiveThatIsTakenAsASourceMustKeepItsOrigins(int first, int second, int exitCode) throws Exception {
+        for (int shard = 0; shard < 2; shard++) {
+            site.write("src/shard=%d/a.parquet".formatted(shard), comments(shard, 0, 3));
+            site.write("old/%d/a.parquet".formatted(shard), comments(shard, 0, 3));
+            site.write("arc/db=%d/a.parquet".formatted(shard), comments(shard == 0 ? first : second, 0, 3));
+        }
+        describe("int", ORIGIN);
+        String job = Files.readString(site.job());
+        Files.writeString(site.job(), job.replace("arc/db={db}/", "old/{db}/"));
+        release("0-1");
+        deleteSource();
+
+        Path moving = Files.writeString(
+                site.root().resolve("moving.yaml"),
+                job.replace("name: comments", "name: moving")
+                        .replace(
+                                "path: 'src/shard={shard}/'",
+                                "shards: {0: {path: old/%d/}, 1: {path: old/%d/}}".formatted(first, second)));
+        site.run("verify", moving).expect(0);
+
+        Result released = site.run("verify", moving, "--release", "--shards", "0-1");
+        assertThat(released.expect(exitCode).err().contains("last copy of the column db"))
+                .isEqualTo(exitCode != 0);
+    }
+
+    @Test
+    void aLossInOneShardStopsNoOtherShardsRelease() throws Exception {
+        writeBoth("a", 0, 0, 3);
+        writeBoth("a", 1, 0, 3);
+        describe("int", ORIGIN);
+        release("1");
+        site.write("arc/db=1/a.parquet", comments(1, 0, 2));
+
+        assertThat(release("0").at("/shards/rule").asString()).isEqualTo("origin");
+    }
+
     @Test
     void rowsUnderAnotherOriginAreFound() throws Exception {
         for (int shard = 0; shard < 2; shard++) {

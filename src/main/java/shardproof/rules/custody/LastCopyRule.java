@@ -77,7 +77,7 @@ public record LastCopyRule(Job job, SideSettings side, SourceTraits traits) {
                 .filter(column -> !Collections.disjoint(side.uncompared(), names(column, owed))
                         || !keepsLongEnough(owed)
                         || readers(column, owed)
-                                .noneMatch(own -> keeps(own, column)
+                                .noneMatch(own -> keeps(own, column, owed)
                                         && (inAnyUnit || hasHomesUnit(own, column, owed))
                                         && !merges(own, owed)))
                 .toList());
@@ -150,10 +150,21 @@ public record LastCopyRule(Job job, SideSettings side, SourceTraits traits) {
                 null);
     }
 
-    private boolean keeps(Column own, Column owed) {
-        return own.typeText().equals(owed.typeText())
-                && !traits.lacking().contains(own.name())
+    private boolean keeps(Column own, Column column, Owed owed) {
+        return own.typeText().equals(column.typeText())
+                && (!traits.lacking().contains(own.name()) || isOwnOrigin(own, owed))
                 && !side.nulls().containsKey(own.name());
+    }
+
+    /**
+     * A source may lack the shard column only under the rule origin. The job's own rows got theirs by that same rule, so one
+     * shard's damage need not stop the others.
+     */
+    private boolean isOwnOrigin(Column own, Owed owed) {
+        return own.name().equals(job.shardColumn())
+                && owed.obligation().job().equals(job.name())
+                && Placing.of(job).equals(owed.obligation().terms().placing())
+                && owed.homes().stream().allMatch(home -> home.path().equals(job.archivePath()));
     }
 
     /** Whether one column of the job reads several owed ones, so that nothing tells their values apart. */

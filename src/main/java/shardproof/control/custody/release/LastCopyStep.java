@@ -126,7 +126,7 @@ final class LastCopyStep {
                     homes.stream().map(home -> home.withNode(null)).distinct().toList();
             Lifetime lifetime = owing.lifetime(owed);
             groups.computeIfAbsent(
-                            List.of(owed.terms(), archives, lifetime, owed.isBlank()),
+                            List.of(owed.job(), owed.terms(), archives, lifetime, owed.isBlank()),
                             _ -> new Alike(new Owed(owed, archives, lifetime), new ArrayList<>()))
                     .all()
                     .add(owed);
