@@ -194,6 +194,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [An audit recorded a pass after a withdrawal](audit-record-misses-withdrawal.md)
 - [An audit took an old count of source files for a present source](audit-trusts-stale-source-count.md)
 - [An audit turned the refusal of an absent export into VERIFIED](audit-turns-refusal-into-verified.md)
+- [An audit waited for ever for a source that had been switched off](audit-waits-for-gone-source.md)
 - [Five more audits passed the loss of rows that were deleted without a known release](audits-after-a-restore.md) (**left open**)
 - [Audits on a timer starved a slow gate](audits-starve-a-slow-gate.md)
 - [A finding missed an archive that lay inside the finder's](bad-file-not-passed-to-nested-archive.md)
@@ -447,6 +448,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [Reusing a forgotten job's name ended the protection of its archive](reused-name-settles-forgotten-job.md)
 - [A passed audit outlived the revocation of a worker](revocation-spares-last-audit.md)
 - [A revoked worker's false result was certified again for a released shard](revocation-spares-released-source.md)
+- [Revoked keys of a source hid from an audit that the archive expires](revoked-source-keys-hide-expiry.md)
 - [The rollback witness misses two rollbacks](rollback-witness-gaps.md)
 - [A rolling audit took an earlier read for its own](rolling-audit-took-a-late-report.md)
 - [Nothing read the archive of a source that was deleted on a check](rot-behind-a-checked-source.md)

@@ -149,6 +149,19 @@ class FailingFleetTest {
         assertThat(scan.exceptionNow()).hasMessage("the keys are not accepted");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTaskWithoutWhichTheRunCanGoOnGivesUp(boolean keys) {
+        RunPause run = scheduler.beginRun("job");
+        run.storesHaveWorked();
+        run.waitOnlyFor(_ -> false);
+        CompletableFuture<Result> scan = scheduler.submit(scan("scan"));
+
+        failAllFor(keys ? 3 : 610, keys ? REJECTED : DOWN);
+
+        assertThat(scan).isCompletedExceptionally();
+    }
+
     @Test
     void onceTheRunHasEndedAnOutageEndsWhatIsLeft() {
         RunPause run = scheduler.beginRun("job");

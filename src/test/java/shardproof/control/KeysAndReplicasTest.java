@@ -58,6 +58,7 @@ class KeysAndReplicasTest {
     private final Set<String> disabledKeys = ConcurrentHashMap.newKeySet();
     private final List<LoopbackS3.Request> requests = new CopyOnWriteArrayList<>();
     private volatile Answer rulesOfSource = NO_RULES;
+    private volatile boolean sourceRejectsKeys;
 
     @TempDir
     private Path folder;
@@ -239,6 +240,20 @@ class KeysAndReplicasTest {
     }
 
     @Test
+    void anAuditFindsAnExpiringFileAlthoughTheKeysOfTheSourceAreRevoked() throws Exception {
+        put("src/export/1", row(1));
+        put("arc/export/1", row(1));
+        Job job = verify("notes", "src/export/", "arc/export/");
+        var _ = service.call(new Request.Check(job, List.of(new Request.Claim(0, null, null)), true));
+        sourceRejectsKeys = true;
+        assertThat(Auditor.findings(audit("notes"))).containsExactly("0 VERIFIED");
+
+        put("arc/export/1", row(1).withHeader("x-amz-expiration", "expiry-date=\"Fri, 01 Jan 2100 00:00:00 GMT\""));
+
+        assertThat(audit("notes").shards().getFirst().code()).isEqualTo(Code.ARCHIVE_EXPIRES);
+    }
+
+    @Test
     void anArchiveThatHasMovedToAColdTierPassesWhileItsKeyWorks() throws IOException {
         put("src/export/1", row(1));
         ServedObject encrypted = row(1).withHeader(KEY, "common");
@@ -321,6 +336,9 @@ class KeysAndReplicasTest {
 
     private Answer answer(LoopbackS3.Request request) {
         requests.add(request);
+        if (sourceRejectsKeys && request.bucket().equals("src")) {
+            return Answer.error(403, "InvalidAccessKeyId");
+        }
         if (request.query().containsKey("replication")) {
             return request.bucket().equals("src") ? rulesOfSource : NO_RULES;
         }

@@ -4,9 +4,11 @@ import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import shardproof.task.Result;
+import shardproof.task.Task;
 
 /**
  * Lets one run wait out an outage, however long it lasts. While the run is paused, its tasks go out one at a time as
@@ -25,6 +27,7 @@ public final class RunPause {
     private final Set<String> cutOff = new HashSet<>();
 
     private boolean storesHaveWorked;
+    private Predicate<Task<?>> needed = _ -> true;
 
     /** The time between two probes, or 0 while the run is not paused. */
     private long gap;
@@ -40,8 +43,17 @@ public final class RunPause {
         storesHaveWorked = true;
     }
 
-    boolean waitsOut(Result.Stalled stall) {
-        return stall.storeDown() || (storesHaveWorked && !Stalls.lacksRoom(stall));
+    /** The other tasks may ask a store that is gone for good, so they give up like those of a job without a run. */
+    public void waitOnlyFor(Predicate<Task<?>> tasks) {
+        needed = tasks;
+    }
+
+    boolean waitsFor(OpenTask task) {
+        return needed.test(task.assignment.task());
+    }
+
+    boolean waitsOut(OpenTask task, Result.Stalled stall) {
+        return waitsFor(task) && (stall.storeDown() || (storesHaveWorked && !Stalls.lacksRoom(stall)));
     }
 
     /** One worker may only have lost its own way to a store, so a pause takes two, unless it is {@code alone}. */

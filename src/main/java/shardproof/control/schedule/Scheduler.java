@@ -643,7 +643,7 @@ public final class Scheduler {
             return;
         }
         RunPause run = runs.get(task.job());
-        boolean waits = run != null && run.waitsOut(stall) && (onCluster || workerFault == null);
+        boolean waits = run != null && run.waitsOut(task, stall) && (onCluster || workerFault == null);
         if (workerFault != null) {
             faults.setAside(worker, task.job(), stall.cause(), ticks);
             // A full disk is waited out, like a full work store.
@@ -668,7 +668,8 @@ public final class Scheduler {
     }
 
     private void giveUpIfHopeless(String job) {
-        if (runs.containsKey(job)) {
+        RunPause run = runs.get(job);
+        if (run != null && tasksOf(job).allMatch(task -> task.stalledAt < 0 || run.waitsFor(task))) {
             return;
         }
         stalls.reasonToGiveUp(tasksOf(job).toList(), lastMoveByJob.getOrDefault(job, 0L), ticks)

@@ -49,6 +49,7 @@ import shardproof.ledger.VerdictCommand;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
 import shardproof.task.Chunk;
+import shardproof.task.ProbeTask;
 import shardproof.task.Result;
 
 /** Serves the runs that were waiting when it began, with as many {@link Round}s as their shards need. */
@@ -300,17 +301,24 @@ public final class Verification {
         // A round reads a live archive's new files itself, beside the sources, but no round begins for verdicts that
         // stand.
         boolean newFiles = !afresh && !session.state().standing().isEmpty();
+        boolean needsSources = !needsOnlyArchive();
+        pause.waitOnlyFor(_ -> needsSources);
         return detector.listAndRecord(owners, new ChangeDetector.Scope(true, newFiles), caller)
+                .whenComplete((_, _) -> pause.waitOnlyFor(_ -> true))
                 .exceptionallyCompose(failure -> {
-                    JobState state = session.state();
-                    return TaskFailedException.of(failure) instanceof Result.Refused
-                                    && runs.stream().allMatch(run -> run.afresh() && !run.release())
-                                    && scope().stream()
-                                            .allMatch(
-                                                    shard -> state.shard(shard).sourceIsReleased())
-                            ? detector.listAndRecord(owners, new ChangeDetector.Scope(false, false), caller)
-                            : CompletableFuture.failedFuture(failure);
+                    if (!(TaskFailedException.of(failure) instanceof Result.Refused && needsOnlyArchive())) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    // A probe also asks whether a source's bucket replicates its deletions.
+                    pause.waitOnlyFor(task -> !(task instanceof ProbeTask));
+                    return detector.listAndRecord(owners, new ChangeDetector.Scope(false, false), caller);
                 });
+    }
+
+    private boolean needsOnlyArchive() {
+        JobState state = session.state();
+        return runs.stream().allMatch(run -> run.afresh() && !run.release())
+                && scope().stream().allMatch(shard -> state.shard(shard).sourceIsReleased());
     }
 
     /** Whatever a new job's listing finds, its sources will be read, so they need not wait for the archive's files. */

@@ -121,7 +121,7 @@ final class ExpirySearch {
             requireUsable(keyring.get());
         }
         if (task.part() == 0) {
-            requireNoReplica(asked.layout().sources(), task.shards());
+            requireNoReplica(asked.layout().sources(), task);
         }
     }
 
@@ -137,13 +137,22 @@ final class ExpirySearch {
                         (_, _) -> {});
     }
 
-    private void requireNoReplica(List<Job.Source> sources, List<Integer> shards) throws IOException {
-        List<MirroredFolders> pairs = shards.stream()
+    private void requireNoReplica(List<Job.Source> sources, ProbeTask.Expiry task) throws IOException {
+        List<MirroredFolders> pairs = task.shards().stream()
                 .filter(shard -> shard >= 0 && shard < sources.size())
                 .flatMap(shard -> MirroredFolders.of(sources.get(shard).path(), archive).stream())
                 .distinct()
                 .toList();
-        Optional<String> danger = ask(() -> new ReplicaSearch(store).find(pairs));
+        Optional<String> danger;
+        try {
+            danger = ask(() -> new ReplicaSearch(store).find(pairs));
+        } catch (WorkerFaultException e) {
+            if (task.looksAround()) {
+                throw e;
+            }
+            // A released source may be gone for good, which must not hide what the archive's store has told.
+            throw refuse(e.code(), String.valueOf(e.getMessage()));
+        }
         if (danger.isPresent()) {
             throw refuse(Code.ARCHIVE_EXPIRES, danger.get());
         }
