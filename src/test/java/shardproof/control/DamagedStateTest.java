@@ -199,10 +199,12 @@ class DamagedStateTest extends OnSite {
     void scratchThatNoRepairCouldUseIsSwept() throws IOException {
         site.verify();
         int clean = site.filesBelow(SCRATCH).size();
+        List<Path> soundTallies = site.tallies();
         site.write(archive(1), Row.altered(1));
         site.verify();
         assertThat(site.filesBelow(SCRATCH)).hasSizeGreaterThan(clean);
-        List<Path> evidence = site.filesBelow(EVIDENCE);
+        List<Path> evidence = new ArrayList<>(site.filesBelow(EVIDENCE));
+        evidence.removeAll(site.tallies());
 
         site.write(archive(1), Row.all(1));
         site.verifyAndRelease();
@@ -213,6 +215,8 @@ class DamagedStateTest extends OnSite {
         // The archive's summary is left, as scanned and as merged, and the index of its keys.
         assertThat(site.filesBelow(SCRATCH)).hasSize(3);
         assertThat(site.filesBelow(EVIDENCE)).containsAll(evidence);
+        // Nothing owes the altered rows, so their tally alone has gone.
+        assertThat(site.tallies()).hasSize(Site.SHARDS).isEqualTo(soundTallies);
     }
 
     @ParameterizedTest
