@@ -16,11 +16,13 @@ import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.Code;
+import shardproof.ledger.Command;
+import shardproof.ledger.Run;
 
 /** The gate of a second job, whose source could be the last copy of the first's rows, and so proves those at their home. */
 @ParameterizedClass
 @ValueSource(booleans = {false, true})
-class CatalogTest extends OnSite {
+class CatalogTest extends OnErasures {
     private static final String SECOND = """
             name: slim
             columns: {workspace: int, id: int, title: string}
@@ -115,6 +117,35 @@ class CatalogTest extends OnSite {
         site.rot(COMPACTED, Row.file(Row.altered(0).reversed()).bytes());
 
         assertRefused(site.check(0, null), Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
+    void anAuditThatWasCancelledLeavesNoCatalog() throws IOException {
+        var stamp = new Command.Stamp("ana", "2027-01-05T10:00:00Z");
+        site.append(new Command.Audit("notes", new Run(List.of(0), true, false, stamp)));
+        site.append(new Command.Cancel(List.of("notes"), "a test"));
+
+        assertThat(site.check(0, null).refusal()).isNull();
+        assertThat(archiveReads()).contains(Site.archive(1), Site.archive(3));
+    }
+
+    @Test
+    void digestsOfOtherColumnsRefuseNoSoundArchive() throws IOException {
+        site.verifyAs(first().replace("body: string}", "body: string, more: int}\noptional: [more]"));
+        site.write(COMPACTED, Row.all(0));
+        site.write("job.yaml", SECOND);
+
+        assertThat(site.check(0, null).refusal()).isNull();
+    }
+
+    @Test
+    void aKnownFileIsReadForWhatAnOpenErasureTakes() throws IOException {
+        site.write("job.yaml", first());
+        erase(idsBefore(2));
+        site.write(COMPACTED, Row.range(0, 2, 3));
+        site.write("job.yaml", SECOND);
+
+        assertThat(site.check(0, null).refusal()).isNull();
     }
 
     private String first() {
