@@ -8,7 +8,7 @@ The manual may have 25,000 words, by `wc -w docs/*.md`. The features of 0.9.0 ha
 
 | Option | Outcome |
 |---|---|
-| Tighten sentences where they stand | Tried on 15 pages, for about 10 words a page. Three of those sentences became vague, and were put back. [It had failed before](a-manual-by-task.md). |
+| Tighten sentences where they stand | Tried on 17 pages, for about 15 words a page. Several of those sentences became vague, and were put back. [It had failed before](a-manual-by-task.md). |
 | Turn tables into lists | Not done. `wc` counts each bar of a table as a word, which makes about 1,500 of them, but no reader would have less to read. |
 | Move the architecture and the formats out of `docs/` | Not done, since that also saves only on paper. The commands of a fault run did go to `CONTRIBUTING.md`, beside those of the other tests. |
 | **Say each thing on one page, and move the exact cases that a message gives** | Chosen. It gave most of the saving. |
@@ -37,10 +37,10 @@ The manual came to about 24,750 words, so the limit is met and the aim was misse
 
 They held in 0.9.0, and are not kept up to date.
 
-- [erasing.md](../docs/erasing.md): That version could free more rows than were named. Where its records do not rule that out, the shard's audit is REFUSED as `unaccounted`, and the gate treats the shard as one with an accepted loss. Put back any row that should not have gone, and run `erase --gone --shards SET`.
+- [erasing.md](../docs/erasing.md): Version 0.7.0 could free more rows than were named. Where its records do not rule that out, the shard's audit is REFUSED as `unaccounted`, and the gate treats the shard as one with an accepted loss. Put back any row that should not have gone, and run `erase --gone --shards SET`.
 - [erasing.md](../docs/erasing.md): If jobs read a selected column of the same files differently, only the rows in their ranges are counted.
-- [erasing.md](../docs/erasing.md): If the shard has also had other erasures, or has late rows that are not released, it needs `--waive` even after the rows are restored.
-- [erasing.md](../docs/erasing.md): The same goes for a job that reads a selected column as another type, or does not compare one that your job has under `units`, `nulls`, `defaults` or `optional`. Name it only if its files store that column as yours do.
+- [erasing.md](../docs/erasing.md): After `erase --gone`, if the shard has also had other erasures, or has late rows that are not released, it needs `--waive` even after the rows are restored.
+- [erasing.md](../docs/erasing.md): `erase` also refuses with `jobs-needed` for a job that reads a selected column as another type, or does not compare one that your job has under `units`, `nulls`, `defaults` or `optional`. Name it only if its files store that column as yours do.
 - [auditing.md](../docs/auditing.md): If a source's manifest is lost, a local copy that is older than the verdict cannot be told from that source under another name, and is refused. Audit it with a bundle, or make a new copy.
 - [stores.md](../docs/stores.md): A gateway shows the local files' own times, so a shard is still refused if most copies have the times of source files, also of those that another job has cleared for deletion. If they really are copies, write them anew, or `touch` the local files before their release.
 - [tables.md](../docs/tables.md): Engines also believe Delta's `_last_checkpoint`, so one that contradicts the log is refused as `table-damaged`. If the log is whole, delete that file.
