@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.JobStatus;
 import shardproof.api.Reply;
@@ -130,13 +131,48 @@ class FormerErasuresTest {
         open(story);
         passes();
         site.putLate(1);
-        site.put("archive", 5);
-        assertThat(site.audit().lastAudit().passed()).isFalse();
-
-        site.delete("archive/5-");
         allowNewRows();
         assertThat(Site.verdicts(site.verify())).containsExactly(Verdict.VERIFIED);
         passes();
+
+        site.put("archive", 5);
+
+        assertThat(site.audit().lastAudit().passed()).isFalse();
+    }
+
+    /** Any late row forces the operator to retire the act, so that is no consent to the erased tenant's return. */
+    @ParameterizedTest
+    @CsvSource({"closed, false", "closed, true", "closed-unreleased, false", "closed-unreleased, true"})
+    void norDoesAnExportMakeThemOwedAgain(String story, boolean whole) throws IOException {
+        open(story);
+        site.putLate(1);
+        allowNewRows();
+        site.delete("source/1-late");
+        site.delete("archive/1-late");
+
+        site.put("source", 5);
+        site.put("archive", 5);
+        site.putLate(5);
+        if (whole) {
+            site.put("source", 1, 2);
+            site.putLate(1);
+        }
+
+        assertThat(site.gate(true, null).outcomes().getFirst().refusal()).isNotNull();
+    }
+
+    @Test
+    void norThoseThatAnOpenOneHadTakenBeforeItGotItsList() throws IOException {
+        open("half-done");
+        passes();
+
+        for (String side : List.of("source", "archive")) {
+            site.store.objects.put(
+                    "s3://example/" + side + "/again.parquet",
+                    Row.file(Row.range(5, 1, 1)).bytes());
+        }
+
+        assertThat(Site.code(site.verify(), 0)).isEqualTo(Code.UNACCOUNTED);
     }
 
     /** Nothing tells a late row from those that were erased without a list, so it takes the operator's word. */

@@ -207,7 +207,7 @@ class ReturnedRowsTest extends OnErasures {
         for (int id = 4; id <= 7; id++) {
             writeLate(0, id);
         }
-        recorded(accept(null, 0));
+        recorded(ask(null, true, false, 0));
 
         site.write(archive(3), Row.all(3));
         writeLate(0, 8);

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Reply;
 import shardproof.api.Request;
@@ -43,6 +45,25 @@ class UnlistedRowsTest extends OnErasures {
 
         site.delete(archive(0));
         assertThat(audit().lastAudit().passed()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aWholeExportThatHasThemAllIsRefusedEvenThen(boolean byTenant, boolean late) throws Exception {
+        site.verifyAndRelease();
+        passes();
+        site.delete(archive(3));
+        UnlistedAdvice.follow(accept(byTenant ? tenants(3) : null, 0), site::call);
+
+        site.delete("source");
+        site.write("source/shard=0/again", Stream.concat(Row.all(0).stream(), Row.all(3).stream()).toList());
+        site.write(archive(3), Row.all(3));
+        if (late) {
+            writeLate(0, 4);
+        }
+        site.verify();
+
+        assertThat(site.check(0, null).refusal()).isNotNull();
     }
 
     @Test

@@ -105,6 +105,12 @@ public record Heir(
         return new Heir(id, shard, terms, hashKey, digest, reader, home, basis, of, remainder, latest);
     }
 
+    /** What it was at each of its {@link #former} digests, which no custody lists any more. */
+    public Stream<Provable> formerSelves() {
+        return former.stream()
+                .map(rows -> new Heir(Obligation.idOf(id, rows), shard, terms, hashKey, rows, reader, home, null, of));
+    }
+
     Heir with(Remainder other) {
         return new Heir(id, shard, terms, hashKey, digest, reader, home, basis, of, other, former);
     }

@@ -79,6 +79,13 @@ public record Remainder(
         return new Remainder(erasures, Maps.toMap(erasures, _ -> Digest.EMPTY), false, List.of(), true);
     }
 
+    /** Whether an acceptance, or an erasure from before ledger format 12, may have taken rows from one of these records. */
+    public static boolean hasUnlistedRows(List<Provable> records) {
+        return records.stream()
+                .flatMap(record -> Stream.ofNullable(record.remainder()))
+                .anyMatch(left -> !left.listed || !left.uniqueKeys);
+    }
+
     /** Whether the record is a remainder that no withdrawal can drop. */
     public static boolean isFinal(Provable record) {
         return record.remainder() != null && of(record).erasures.isEmpty();

@@ -43,6 +43,13 @@ public record SurplusRule(Custody custody) {
                 || !isOutdated(record);
     }
 
+    /** Whether the record is outdated, and has rows that are owed no more. They do not belong among late rows either. */
+    public boolean hasErasedRows(Provable record) {
+        return (hasLostRows(record) || holdsSuperseded(record))
+                && isOutdated(record)
+                && withHeld(List.of(record)).anyMatch(this::hasLostRows);
+    }
+
     /** Whether an act has put other rows in the place of the record's, and neither an act nor a new top-up has admitted them since. */
     public boolean isOutdated(Provable record) {
         List<Provable> same = Stream.concat(Stream.of(record), recordsWith(record.shard(), record.digest()))

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Offender;
 import shardproof.rules.Decision;
@@ -81,6 +83,26 @@ public record TopUpRule(Custody custody, Terms terms, String hashKey) {
                                 .allMatch(isHeld.or(owed -> requireNonNullElse(owed.digest(), Digest.EMPTY)
                                                 .count()
                                         > base.count())));
+    }
+
+    /** Whether these are just the rows that closed erasures without a list have taken from one of the shard's records. */
+    public boolean wereErased(int shard, Digest later) {
+        return later.count() > 0
+                && custody.lineage(custody.open(shard)).stream()
+                        .filter(record -> record.digest() != null && record.isReadAs(terms, hashKey))
+                        .anyMatch(record -> custody.heirsOf(record).stream()
+                                .anyMatch(left -> Remainder.isFinal(left)
+                                        && !wasAccepted(left)
+                                        && !Remainder.of(left).listed()
+                                        && left.digest().plus(later).equals(record.digest())));
+    }
+
+    public static Refusal ofErasedRows(int shard) {
+        return new Refusal(
+                Code.RELEASED_ROWS_DIFFER,
+                "the top-up has rows that an erase has given up, and the archive has them again."
+                        + " Take them out of the export and audit, or,"
+                        + " if they are to be owed again, run " + ActAdvice.accept(List.of(shard)) + " and verify");
     }
 
     /** Whether an act has made the record from rows that no verdict may have compared. */

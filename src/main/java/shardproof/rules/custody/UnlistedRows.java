@@ -60,9 +60,10 @@ public record UnlistedRows(Custody custody) {
                 + ActAdvice.retire(String.join(" ", ids)) + ", which ends no obligation";
     }
 
+    /** An erasure that was open at the upgrade gets a list only of the rows that were left. */
     private Stream<Heir> formerRemainders() {
         return custody.heirs().stream()
-                .filter(heir -> Remainder.isFinal(heir) && !Remainder.of(heir).listed())
+                .filter(heir -> !Remainder.of(heir).listed())
                 .filter(heir -> custody.lineage(custody.open(heir.shard())).contains(heir));
     }
 

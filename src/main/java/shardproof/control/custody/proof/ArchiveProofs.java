@@ -3,7 +3,9 @@ package shardproof.control.custody.proof;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -129,6 +131,16 @@ public final class ArchiveProofs {
                 });
     }
 
+    /** Whether a shard without a release has gained a row whose key an act without a list has taken away. */
+    public CompletableFuture<Boolean> hasErasedKeys(int shard) {
+        return custody.isReleased(shard) || !needsWhole(shard)
+                ? completedFuture(false)
+                : compare(List.of(shard))
+                        .thenCompose(compared -> new ReturnedRows(sides, archive, erasures)
+                                .amongLateRows(shard, readings::own, new ScannedSums(job, readings, compared)))
+                        .thenApply(OwedRows.Erased.BACK::equals);
+    }
+
     private List<Integer> presentAmong(List<Integer> shards) {
         return shards.stream().filter(shard -> shard < job.job().shardCount()).toList();
     }
@@ -219,7 +231,8 @@ public final class ArchiveProofs {
                                             .filter(shard ->
                                                     !custody.isReleased(shard) && wholeOf(shard, wholes, known) == null)
                                             .toList(),
-                                    owed))
+                                    owed,
+                                    known))
                             .thenCompose(returned -> Futures.each(
                                     shards,
                                     shard -> found(
@@ -392,20 +405,35 @@ public final class ArchiveProofs {
     }
 
     /** Whether these shards without a release have gained rows which an act has taken away. */
-    private CompletableFuture<Map<Integer, OwedRows.Erased>> withReturnedRows(List<Integer> shards, Prover owed) {
+    private CompletableFuture<Map<Integer, OwedRows.Erased>> withReturnedRows(
+            List<Integer> shards, Prover owed, ScannedSums known) {
         return new ListCheck(sides, archive, erasures)
                 .returns(shards)
-                .thenApply(listed -> Maps.toMap(
-                        shards,
-                        shard -> hasOutdatedRows(shard, owed)
-                                ? OwedRows.Erased.BACK
-                                : requireNonNull(listed.get(shard))));
+                .thenCombine(
+                        withUnlistedRows(
+                                shards.stream().filter(this::needsWhole).toList(), owed, known),
+                        (listed, others) -> Maps.transformEntries(
+                                listed,
+                                (shard, found) -> Comparators.max(
+                                        requireNonNull(found), others.getOrDefault(shard, OwedRows.Erased.GONE))));
     }
 
-    private boolean hasOutdatedRows(int shard, Prover owed) {
-        Prover.Proof last =
-                needsWhole(shard) ? owed.proofOf(custody.open(shard).getLast().id()) : null;
-        return last != null && last.way() != Prover.Way.UNCHANGED_FILES && isOutdated(last.by());
+    private CompletableFuture<Map<Integer, OwedRows.Erased>> withUnlistedRows(
+            List<Integer> shards, Prover owed, ScannedSums known) {
+        var returned = new ReturnedRows(sides, archive, erasures);
+        return returned.find(shards, readings::own, known)
+                .thenApply(records -> Multimaps.index(records, Provable::shard))
+                .thenCompose(back -> Futures.each(shards, shard -> {
+                    Prover.Proof last =
+                            owed.proofOf(custody.open(shard).getLast().id());
+                    boolean allBack = back.containsKey(shard)
+                            || (last != null && last.way() != Prover.Way.UNCHANGED_FILES && isOutdated(last.by()));
+                    return (allBack
+                                    ? completedFuture(OwedRows.Erased.BACK)
+                                    : returned.amongLateRows(shard, readings::own, known))
+                            .thenApply(erased -> Map.entry(shard, erased));
+                }))
+                .thenApply(ImmutableMap::copyOf);
     }
 
     /** A shard without a release may hold any further rows, until an act has changed it. */

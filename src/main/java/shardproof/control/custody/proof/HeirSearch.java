@@ -2,6 +2,7 @@ package shardproof.control.custody.proof;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
@@ -26,6 +27,7 @@ import shardproof.rules.Decision;
 import shardproof.rules.Placing;
 import shardproof.rules.TopUp;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
@@ -34,6 +36,7 @@ import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Proofs;
 import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.Remainder;
+import shardproof.rules.custody.SurplusRule;
 import shardproof.task.ProofTask;
 import shardproof.workstore.EvidenceStore;
 
@@ -108,14 +111,36 @@ public final class HeirSearch {
         Map<Integer, Found> found = new HashMap<>();
         return search(prover, shards)
                 .thenCompose(done -> search(unerased, shards))
-                .thenApply(
-                        done -> Multimaps.index(Lists.transform(unerased.proofs(), Prover.Proof::by), Provable::shard))
+                .thenCompose(done -> returned(shards))
+                .thenApply(returned -> Multimaps.index(
+                        Iterables.concat(returned, Lists.transform(unerased.proofs(), Prover.Proof::by)),
+                        Provable::shard))
                 .thenCompose(whole -> Futures.each(
                         shards.entrySet(),
                         each -> withOutlyingReleases(
                                         found(each.getKey(), each.getValue(), prover, whole.get(each.getKey())), others)
                                 .thenAccept(result -> found.put(each.getKey(), result))))
                 .thenApply(done -> found);
+    }
+
+    /** A whole export that holds such a record is outdated with it, whatever else it proves. */
+    private CompletableFuture<List<Provable>> returned(Map<Integer, EqualSides> shards) {
+        return new ReturnedRows(sides, archive, OpenErasures.noneOf(custody))
+                .find(
+                        Maps.filterValues(shards, equal -> equal.topUp() == null)
+                                .keySet(),
+                        this::readings,
+                        sumsOf(shards))
+                .thenApply(records -> records.stream().flatMap(this::listedAs).toList());
+    }
+
+    /** The custody no longer lists a remainder's former self, but it does list the records for which that stood in. */
+    private Stream<Provable> listedAs(Provable record) {
+        return record instanceof Heir former && custody.provable(former.id()) == null
+                ? former.of().stream()
+                        .flatMap(id -> Stream.ofNullable(custody.provable(id)))
+                        .filter(new SurplusRule(custody)::hasErasedRows)
+                : Stream.of(record);
     }
 
     private ScannedSums sumsOf(Map<Integer, EqualSides> shards) {

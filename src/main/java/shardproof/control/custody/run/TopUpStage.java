@@ -16,10 +16,12 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import shardproof.control.custody.proof.ArchiveProofs;
 import shardproof.control.custody.proof.BaseSearch;
 import shardproof.control.custody.proof.ErasedRows;
 import shardproof.control.custody.proof.RereadRows;
 import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.scans.ScanStage;
 import shardproof.control.tasks.Session;
 import shardproof.control.verify.CompareStage;
@@ -131,7 +133,7 @@ final class TopUpStage {
                         return Futures.done();
                     }
                     return candidate(found.join())
-                            .thenCompose(first -> first.fits() ? completedFuture(first) : besideStoppedScript(first))
+                            .thenCompose(first -> first.fits() ? withoutErasedRows(first) : besideStoppedScript(first))
                             .thenAccept(candidate -> candidates.put(shard, candidate))
                             .exceptionally(failure -> {
                                 compared.put(shard, CompletableFuture.failedFuture(failure));
@@ -182,6 +184,24 @@ final class TopUpStage {
                                         && rule.needsNoErasure(found.shard(), requireNonNull(it.holds()))))
                         .map(it -> new Candidate(found, later, it, false))
                         .orElseGet(() -> upon.apply(remainders)));
+    }
+
+    /** Refuses later rows that an erasure has taken. Those that an acceptance has let in again are part of a base that it holds. */
+    private CompletableFuture<Candidate> withoutErasedRows(Candidate candidate) {
+        int shard = candidate.found().shard();
+        Digest held = candidate.topUp().holds();
+        if (held != null && held.count() > candidate.topUp().base().count()) {
+            return completedFuture(candidate);
+        }
+        return (rule.wereErased(shard, candidate.later().rows())
+                        ? completedFuture(true)
+                        : new ArchiveProofs(sides, stage.archive().join(), erasures).hasErasedKeys(shard))
+                .thenApply(back -> {
+                    if (back) {
+                        throw TaskFailedException.finding(TopUpRule.ofErasedRows(shard));
+                    }
+                    return candidate;
+                });
     }
 
     /** The keys of these later rows are known only among those of their slices, so all of the shard's are joined. */
