@@ -1,9 +1,11 @@
 package shardproof.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far a ledger has come. A client keeps the latest that it has seen, and shows it to the ledger later, so that a
@@ -11,7 +13,7 @@ import java.util.stream.Collectors;
  *
  * @param entries how many entries have taken effect since format 12
  * @param recoveries how many of them have voided every verdict because others may have been lost
- * @param position how far the jobs' histories have come
+ * @param position how far the jobs' histories have come; null in the first checkpoints of format 12
  * @param heads one for each job that has had an obligation or an act
  * @param revoked the names of the revoked credentials
  * @param mac authenticates the rest. Only the deployment can make or test it.
@@ -20,13 +22,12 @@ public record Checkpoint(
         String deployment,
         long entries,
         long recoveries,
-        Position position,
+        @Nullable Position position,
         List<Head> heads,
         List<String> revoked,
         String mac) {
     public Checkpoint {
         Objects.requireNonNull(deployment);
-        Objects.requireNonNull(position);
         heads = List.copyOf(heads);
         revoked = List.copyOf(revoked);
         Objects.requireNonNull(mac);
@@ -68,7 +69,7 @@ public record Checkpoint(
      * @param root its first link, by which another deployment recognises the job after a restore
      * @param forgotten whether the ledger keeps the job no more
      */
-    public record Head(String job, String root, List<String> links, boolean forgotten) {
+    public record Head(String job, String root, List<String> links, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean forgotten) {
         public Head {
             Objects.requireNonNull(job);
             Objects.requireNonNull(root);

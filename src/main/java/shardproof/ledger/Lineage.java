@@ -124,7 +124,7 @@ record Lineage(long entries, long recoveries, Map<String, HashChain> chains, Tim
         return recoveries <= seen.recoveries()
                 && isGenuine(seen, deployment)
                 && (entries < seen.entries()
-                        || !timeline.hasPassed(seen.position())
+                        || (seen.position() != null && !timeline.hasPassed(seen.position()))
                         || compare(seen, deployment, revoked).standing() == Standing.AHEAD);
     }
 
@@ -148,14 +148,14 @@ record Lineage(long entries, long recoveries, Map<String, HashChain> chains, Tim
     }
 
     private static String mac(Checkpoint of, Deployment deployment) {
-        String content = Json.sha256(
+        String content = Json.sha256(Stream.of(
                 "shardproof checkpoint 1",
                 of.deployment(),
                 of.entries(),
                 of.recoveries(),
                 of.position(),
                 of.heads(),
-                of.revoked());
+                of.revoked()).filter(Objects::nonNull).toArray());
         return Hashing.hmacSha256(deployment.signingKey().getBytes(UTF_8))
                 .hashString(content, UTF_8)
                 .toString();

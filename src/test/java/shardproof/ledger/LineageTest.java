@@ -1,8 +1,10 @@
 package shardproof.ledger;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.ledger.TestLedger.STAMP;
 
+import com.google.common.hash.Hashing;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
@@ -13,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import shardproof.api.Checkpoint;
 import shardproof.api.Checkpoint.Comparison;
 import shardproof.api.Checkpoint.Standing;
+import shardproof.common.Json;
+import shardproof.common.Sha256;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.custody.Obligation;
 
@@ -168,6 +172,17 @@ class LineageTest {
                 new Checkpoint("theirs", 1000, 0, current().position(), lost, List.of(), real.mac()),
                 LACKS_NOTES,
                 false);
+    }
+
+    /** The bytes are as the first builds of format 12 saved them, for a deployment with this key. */
+    @Test
+    void aCheckpointWithoutAPositionStillCounts() {
+        String heads = "[{\"job\":\"notes\",\"root\":\"a\",\"links\":[\"b\"]}]";
+        String content = Sha256.hex("[\"shardproof checkpoint 1\",\"ours\",1,0," + heads + ",[]]");
+        String saved = "{\"deployment\":\"ours\",\"entries\":1,\"recoveries\":0,\"heads\":%s,\"revoked\":[],\"mac\":\"%s\"}"
+                .formatted(heads, Hashing.hmacSha256("a secret".getBytes(UTF_8)).hashString(content, UTF_8));
+
+        assertCompares(Json.parse(saved.getBytes(UTF_8), Checkpoint.class), LACKS_NOTES, true);
     }
 
     @Test
