@@ -82,7 +82,9 @@ class UnlistedRowsTest extends OnErasures {
         site.delete(archive(3));
         accept(null, 0);
         site.delete(archive(4));
-        String last = recorded(accept(null, 1)).id();
+        Reply.Acted second = accept(null, 1);
+        String last = recorded(second).id();
+        assertThat(second.warnings()).singleElement().asString().contains("frees every shard");
         writeLate(3, 1);
 
         assertThat(ledger().state("notes").custody().closedLists().all()).hasSize(1);

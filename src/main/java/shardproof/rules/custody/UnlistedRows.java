@@ -3,6 +3,7 @@ package shardproof.rules.custody;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
@@ -30,16 +31,11 @@ public record UnlistedRows(Custody custody) {
     /** One id stands for all of a job's acts before ledger format 12, since their remainders do not name them. */
     public Optional<String> ofFormerActsIn(Job job, int shard) {
         Placing placing = Placing.of(job);
-        return formerRemainders()
-                .filter(left ->
-                        left.shard() == shard || !placing.equals(left.terms().placing()))
-                .map(UnlistedRows::idOf)
-                .filter(id -> !custody.hasEnded(id))
-                .findFirst();
+        return formerIds(left -> left.shard() == shard || !placing.equals(left.terms().placing())).findFirst();
     }
 
     boolean isOfFormerActs(String id) {
-        return formerRemainders().anyMatch(left -> idOf(left).equals(id)) && !custody.hasEnded(id);
+        return formerIds(_ -> true).anyMatch(id::equals);
     }
 
     public static Refusal refusal(List<String> ids) {
@@ -57,14 +53,17 @@ public record UnlistedRows(Custody custody) {
 
     private static String advice(List<String> ids) {
         return "If those must stay gone, erase them in the source and in every waiting export; then, or if they may come back, run "
-                + ActAdvice.retire(String.join(" ", ids)) + ", which ends no obligation";
+                + ActAdvice.retire(String.join(" ", ids)) + ", which ends no obligation, but frees every shard of the job that an earlier act has stopped too";
     }
 
     /** An erasure that was open at the upgrade gets a list only of the rows that were left. */
-    private Stream<Heir> formerRemainders() {
+    private Stream<String> formerIds(Predicate<Heir> wanted) {
         return custody.heirs().stream()
                 .filter(heir -> !Remainder.of(heir).listed())
-                .filter(heir -> custody.lineage(custody.open(heir.shard())).contains(heir));
+                .filter(wanted)
+                .filter(heir -> custody.lineage(custody.open(heir.shard())).contains(heir))
+                .map(UnlistedRows::idOf)
+                .filter(id -> !custody.hasEnded(id));
     }
 
     private static String idOf(Heir left) {
