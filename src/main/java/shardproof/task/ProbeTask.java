@@ -80,10 +80,11 @@ public sealed interface ProbeTask<R extends Result> extends Task<R> {
     /**
      * Answers with one sentence if replication may carry the deletion of any of these sources to its archive.
      *
+     * @param emptied further pairs, whose sources were last listed as empty. Their stores may have been shut down since.
      * @param profiles by folder, those that other jobs name
      */
     @JsonTypeName("find-replicas")
-    record FindReplicas(List<MirroredFolders> folders, Map<String, String> profiles)
+    record FindReplicas(List<MirroredFolders> folders, List<MirroredFolders> emptied, Map<String, String> profiles)
             implements ProbeTask<Result.Named> {}
 
     /** Looks for a few seconds for archive objects that need restoring. It answers with one sentence if it finds any. */

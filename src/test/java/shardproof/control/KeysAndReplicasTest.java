@@ -59,6 +59,7 @@ class KeysAndReplicasTest {
     private final List<LoopbackS3.Request> requests = new CopyOnWriteArrayList<>();
     private volatile Answer rulesOfSource = NO_RULES;
     private volatile boolean sourceRejectsKeys;
+    private volatile boolean sourceIsShutDown;
 
     @TempDir
     private Path folder;
@@ -334,10 +335,40 @@ class KeysAndReplicasTest {
         assertRefused(sourceFirst ? ofReplica : ofSource, null);
     }
 
+    /** One worker's listing has shown it empty, perhaps in an older copy, and its list may still be used. */
+    @Test
+    void soDoesASourceThatWasListedAsEmptyAndHasFiles() throws IOException {
+        put("src/export/1", row(1));
+        put("lake/rows/1", row(1));
+        put("other/dump/1", row(1));
+        put("arc/export/1", replica(1));
+        Job ofSource = verify("source", "src/export/", "lake/rows/");
+        assertThat(service.call(new Request.Check(ofSource, List.of(new Request.Claim(0, null, null)), true))
+                        .outcomes()
+                        .getFirst()
+                        .refusal())
+                .isNull();
+        bucket("src").objects().clear();
+        verify("source", "src/export/", "lake/rows/");
+        Job ofReplica = verify("replica", "other/dump/", "arc/export/");
+        rulesOfSource = rule("Enabled", "<Filter/>" + MARKERS.formatted("Enabled"), "arc");
+        assertRefused(ofReplica, null);
+
+        put("src/export/1", row(1));
+        assertRefused(ofReplica, "replicates deletions");
+
+        bucket("src").objects().clear();
+        sourceIsShutDown = true;
+        assertRefused(ofReplica, null);
+    }
+
     private Answer answer(LoopbackS3.Request request) {
         requests.add(request);
         if (sourceRejectsKeys && request.bucket().equals("src")) {
             return Answer.error(403, "InvalidAccessKeyId");
+        }
+        if (sourceIsShutDown && request.bucket().equals("src")) {
+            return Answer.error(410, "Gone");
         }
         if (request.query().containsKey("replication")) {
             return request.bucket().equals("src") ? rulesOfSource : NO_RULES;

@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 import shardproof.store.Listing;
 import shardproof.store.NoSuchBucketException;
 import shardproof.store.PathRange;
@@ -20,19 +23,29 @@ record ReplicaSearch(Store store) {
 
     /** Why a deletion may reach an archive; empty if none can. */
     Optional<String> find(List<MirroredFolders> pairs) throws IOException {
+        return find(pairs, List.of());
+    }
+
+    /** The same, with further pairs whose sources count as empty unless their stores show files. */
+    Optional<String> find(List<MirroredFolders> pairs, List<MirroredFolders> emptied) throws IOException {
         List<String> dangers = new ArrayList<>();
+        Set<MirroredFolders> live = Set.copyOf(pairs);
         ReadAhead.forPath(Stores.S3_SCHEME)
-                .forEach(pairs, _ -> 0, this::danger, (_, danger) -> danger.ifPresent(dangers::add));
+                .forEach(
+                        Stream.concat(pairs.stream(), emptied.stream()).distinct().toList(),
+                        _ -> 0,
+                        pair -> danger(pair, !live.contains(pair)),
+                        (_, danger) -> danger.ifPresent(dangers::add));
         return dangers.stream().findFirst();
     }
 
-    private Optional<String> danger(MirroredFolders pair) throws IOException {
+    private Optional<String> danger(MirroredFolders pair, boolean emptied) throws IOException {
         Listing listing = store.listing();
         Optional<List<StoredFile>> copies = firstFiles(listing, pair.archive());
         if (isEmpty(copies)) {
             return Optional.empty();
         }
-        Optional<List<StoredFile>> originals = firstFiles(listing, pair.source());
+        Optional<List<StoredFile>> originals = emptied ? Optional.of(filesShown(listing, pair.source())) : firstFiles(listing, pair.source());
         if (isEmpty(originals)) {
             return Optional.empty();
         }
@@ -68,6 +81,15 @@ record ReplicaSearch(Store store) {
 
     private static boolean isEmpty(Optional<List<StoredFile>> files) {
         return files.isPresent() && files.get().isEmpty();
+    }
+
+    private List<StoredFile> filesShown(Listing listing, String folder) {
+        try {
+            return firstFiles(listing, folder).orElse(List.of());
+        } catch (IOException e) {
+            LoggerFactory.getLogger(ReplicaSearch.class).debug("{} counts as empty, as it was last listed", folder, e);
+            return List.of();
+        }
     }
 
     /** Absent if the folder is closed to this worker. */

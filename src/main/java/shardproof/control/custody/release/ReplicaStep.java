@@ -39,6 +39,7 @@ final class ReplicaStep {
     private final Candidates candidates;
     private final Session session;
     private final Set<MirroredFolders> pairs = new LinkedHashSet<>();
+    private final Set<MirroredFolders> emptied = new LinkedHashSet<>();
     private final Map<String, String> profiles = new HashMap<>();
     private SecondLook look;
 
@@ -64,34 +65,34 @@ final class ReplicaStep {
                         job.sources().get(shard).settings(),
                         () -> SecondLook.at(session, shard)))
                 .toList();
-        sources.stream().filter(source -> source.look().get().isNeeded()).forEach(source -> add(source, own));
+        sources.stream().filter(source -> source.look().get().isNeeded()).forEach(source -> add(pairs, source, own));
         covering.stream()
                 .filter(Obligation::covers)
-                .forEach(owed -> sourceOf(owed).ifPresent(source -> add(source, own)));
+                .forEach(owed -> sourceOf(owed).ifPresent(source -> add(CoveredTwins.isDeleted(session.ledger.find(owed.job()), owed) ? emptied : pairs, source, own)));
         homes.stream()
                 .flatMap(List::stream)
                 .map(home -> home.withNode(null))
                 .distinct()
                 .filter(home -> !home.path().equals(job.archivePath()))
                 .map(home -> recorded(home.path(), home.settings(), home.place()))
-                .forEach(home -> sources.forEach(source -> add(source, home)));
-        if (pairs.isEmpty()) {
+                .forEach(home -> sources.forEach(source -> add(pairs, source, home)));
+        if (pairs.isEmpty() && emptied.isEmpty()) {
             return Futures.done();
         }
         return look.run(
-                        new ProbeTask.FindReplicas(List.copyOf(pairs), profiles),
+                        new ProbeTask.FindReplicas(List.copyOf(pairs), List.copyOf(emptied), profiles),
                         first -> first.names().isEmpty(),
                         (_, second) -> second)
                 .thenAccept(found -> found.names()
                         .forEach(danger -> candidates.objectToAll(new Refusal(Code.ARCHIVE_EXPIRES, danger))));
     }
 
-    /** Empty if the obligation has no source files left. */
+    /** Empty if the obligation has no source files. */
     private Optional<Folder> sourceOf(Obligation owed) {
         Job.Source export = requireNonNull(owed.cover()).export();
         String path = export.path();
         JobState owner = session.ledger.find(owed.job());
-        if (path == null || CoveredTwins.isDeleted(owner, owed)) {
+        if (path == null) {
             return Optional.empty();
         }
         String pin = owner == null ? null : owner.pins().get(Locations.topFolder(path));
@@ -114,9 +115,9 @@ final class ReplicaStep {
     }
 
     /** An older copy of either folder can hide the danger, since an empty one ends the search. */
-    private void add(Folder source, Folder archive) {
+    private void add(Set<MirroredFolders> asked, Folder source, Folder archive) {
         MirroredFolders.of(source.path(), archive.path()).ifPresent(pair -> {
-            pairs.add(pair);
+            asked.add(pair);
             for (Folder folder : List.of(source, archive)) {
                 look = look.isNeeded() ? look : folder.look().get();
             }
