@@ -219,3 +219,6 @@ Session 1.
 | `OnErasures.ask`, `OnNotes.acceptLoss`, both random operators, `RepeatedActTest`, `StolenKeyTest` | They run the `retire --id` that an acceptance now asks for. Their expectations are the same. |
 | `FormerErasuresTest` | Stricter before that command, where a late row is now refused. **Weaker after it, on purpose:** the erased rows are put back before it, since an unreleased shard [takes them as late rows afterwards](rows-without-a-list.md). |
 | `ReturnedRowsTest.manyLateRowsDoNotHideWhatAnAcceptanceHasGivenUp` | It does not run that command, for the same reason. |
+
+A second model read these and `KeysAndReplicasTest`. The last two rows hid [a wrong pass](bugs/retire-lets-erased-tenant-return.md), and both tests have their former steps again, beside the `retire`.
+`KeysAndReplicasTest` is as strict: its bound of 10 HEADs moved to a certificate, which takes the recorded keys, and a check must now ask all 400 files. No test runs a whole gate above the limit of 300,000.

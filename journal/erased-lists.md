@@ -70,7 +70,7 @@ Each pass computes an HMAC for a row up to twice, and nothing has been tuned.
 `ErasedBase`, `RepeatedRows`, `InheritedRemainders`, `Repeats`, the week of grace for forgotten selectors, `checkByte`, `needsSelector` and `waitsFor` are gone.
 
 The plan also deleted `ReturnedRows` and `ErasedKeys`. That was a wrong guess: they also find rows that `erase --gone` has given up, which were gone before anything could list them, and those of erasures that closed before
-the upgrade. A warning in their place would have passed what 0.8.0 refused. They then ran only in shards with such an act, until [a refusal replaced them](rows-without-a-list.md). `twins` is still read from old ledgers, and never written.
+the upgrade. A warning in their place would have passed what 0.8.0 refused. They run only in shards with such an act, as a precaution behind [a refusal](rows-without-a-list.md). `twins` is still read from old ledgers, and never written.
 
 An open erasure of 0.8.0 gets its list at the job's next look at its archive, from the rows that are left. Its remainders are as exact as they were, so it can still be withdrawn. `FormerErasuresTest` goes on from
 states that 0.8.0 wrote.

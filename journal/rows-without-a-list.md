@@ -31,6 +31,15 @@ After that command nothing is looked for, so a whole backup beside a late row no
 
 **Tests.** `UnlistedRowsTest` and `FormerErasuresTest`. The other tests and both random operators follow the warning at once, so their expectations stayed as they were. The exact oracle had never forbidden rows that an acceptance gave up.
 
+## The guesses came back as a precaution
+
+A tester (a model) judged that price [too high](bugs/retire-lets-erased-tenant-return.md). Any late row forces the operator to retire the act, so that is no consent to a backup's return a month later.
+`wereErased`, `ReturnedRows` and `ErasedKeys` run again, behind the stop. They can only refuse, so a shard now passes nothing that 0.8.0 refused by them, and no new row before `retire`.
+They cost about 350 lines, and the reads that they cost in 0.8.0. Rows that come back on purpose again need an acceptance if a guess finds them.
+
+The stop also [began too late](bugs/open-erasure-of-0.8.0-stops-nothing.md) for an erasure that was open at the upgrade. And since the entries merge, the id that one warning names frees the shards of earlier acts too, which the advice now says.
+An id that has been merged into a later one is refused as bad input, and `verify` names the current one.
+
 ## Folded lists after a fork
 
 A folded list has the id of its latest member, and a restore kept one list for each id. If the other side has replaced lists, and has an act which this side lacks and which names none of its lists, that act may be folded into any of them.

@@ -252,6 +252,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [An edit of the job took certified rows out of every audit](edit-hides-certified-rows.md) (**left open**)
 - [An edit of a job lifted the protection of its archive's columns](edit-lifts-chain-rule.md)
 - [An edit took back a lifetime that an earlier edit had extended](edit-shortens-extended-lifetime.md)
+- [A source that was last listed as empty was not asked about replication](emptied-source-not-asked.md)
 - [An export without a release let a checked job be forgotten](empty-import-frees-checked-job.md)
 - [An empty release stood in for an export that was absent](empty-release-stands-in-for-absent-export.md)
 - [A list of keys that had ended held up all gates](ended-list-holds-gates.md)
@@ -387,11 +388,12 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [An unfinished export stayed VERIFIED if an earlier version had released it](old-release-of-unfinished-export.md)
 - [An older bundle took a job that 0.7.0 had restored back to its abandoned archive](older-070-bundle-moves-job-back.md)
 - [An older bundle sent a job with only checks back to its old archive](older-bundle-moves-checked-job-back.md)
-- [One worker alone asked another job's store about replication](one-worker-asks-about-replication.md) (**left open**)
+- [One worker alone asked another job's store about replication](one-worker-asks-about-replication.md)
 - [One worker's view hid the replication of deletions](one-worker-hides-replication.md)
 - [Rows that 0.7.0 accepted beside an open erasure were not owed](open-erasure-hides-loss-after-upgrade.md)
 - [Any open erasure let the gate pass a top-up with erased rows](open-erasure-lets-erased-top-up-pass.md)
 - [An audit no longer counted an open erasure's rows](open-erasure-loses-its-count.md)
+- [A top-up brought back rows that an open erasure had taken before the upgrade](open-erasure-of-0.8.0-stops-nothing.md)
 - [A faithful migration was stopped by its own deletions](optional-column-stops-migration.md)
 - [A bad read by another table's gate put no archive in doubt](other-gates-read-casts-no-doubt.md)
 - [Another job's verdict voided a MISMATCH](other-job-voids-a-mismatch.md)
@@ -442,6 +444,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [The cure for a stolen control disk went on with its hash key](restored-job-keeps-stolen-hash-key.md)
 - [Restored rows still needed a waiver after a top-up](restored-rows-need-waiver-after-top-up.md)
 - [Restored rows were not owed again after a top-up](restored-rows-not-owed-after-top-up.md)
+- [After `retire`, an erased tenant became owed again where 0.8.0 had refused](retire-lets-erased-tenant-return.md)
 - [`retire --shards` passed over a shard that the job lacks](retire-passes-over-absent-shard.md)
 - [Erased rows passed whenever their remainder was found first](returned-rows-hide-behind-a-remainder.md)
 - [A verdict took the id of a restored heir, and proved rows that it lacked](reused-generation-proves-lost-rows.md)
@@ -700,6 +703,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 
 ## `ledger`
 
+- [A checkpoint without a position was dropped as damaged](checkpoint-without-position-dropped.md)
 - [Four decisions searched a message](decisions-search-messages.md)
 - [`release` passed although its listing showed a removed archive file](dropped-listing-release.md)
 - [An edit let a check pass on a live archive with a bad file](edit-clears-unread-check-passes.md)

@@ -11,7 +11,7 @@ A released one has only digests, so the later rows must be just what a record ha
 
 The first version took every base that was found by reading for an accepted one, so an added column turned the test off. A tester (a model) found that, and `ReturnedRowsTest.evenIfTheJobHasGainedAColumn` shows it.
 
-**Later.** [Lists](../erased-lists.md) and [a refusal without them](../rows-without-a-list.md) have replaced this fix. Until then, a top-up in a released shard passed with some of the erased rows, with others beside them, or with those of only one of several erasures. So did one after an acceptance or an added column there, or with the rows of several releases, and one in any shard whose keys are lost.
+**Later.** [Lists](../erased-lists.md) and [a refusal without them](../rows-without-a-list.md) now come before this fix. Until then, a top-up in a released shard passed with some of the erased rows, with others beside them, or with those of only one of several erasures. So did one after an acceptance or an added column there, or with the rows of several releases, and one in any shard whose keys are lost.
 
 | Option | Why it lost |
 |---|---|

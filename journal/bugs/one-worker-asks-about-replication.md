@@ -8,6 +8,6 @@
 
 **Fix.** Both folders decide. That also covers the direction which nobody had reported, from this job's source to another job's home. A record's settings cannot be edited, so `one-store` counts if any job says it of that store.
 
-**What remains.** A source that its own job last listed as empty is not asked about, or a store that was shut down after the deletion would stop gates for good. The timer's listing is one worker's.
+**Later.** [Another fix](emptied-source-not-asked.md) has ended this: a source that its own job last listed as empty was not asked about, or a store that was shut down after the deletion would stop gates for good. The timer's listing is one worker's.
 
 **Test.** `SecondWorkerTest.alsoWhereOnlyAnotherJobsFolderIsInDoubt`.

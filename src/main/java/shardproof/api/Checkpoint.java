@@ -69,7 +69,11 @@ public record Checkpoint(
      * @param root its first link, by which another deployment recognises the job after a restore
      * @param forgotten whether the ledger keeps the job no more
      */
-    public record Head(String job, String root, List<String> links, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean forgotten) {
+    public record Head(
+            String job,
+            String root,
+            List<String> links,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean forgotten) {
         public Head {
             Objects.requireNonNull(job);
             Objects.requireNonNull(root);

@@ -149,13 +149,15 @@ record Lineage(long entries, long recoveries, Map<String, HashChain> chains, Tim
 
     private static String mac(Checkpoint of, Deployment deployment) {
         String content = Json.sha256(Stream.of(
-                "shardproof checkpoint 1",
-                of.deployment(),
-                of.entries(),
-                of.recoveries(),
-                of.position(),
-                of.heads(),
-                of.revoked()).filter(Objects::nonNull).toArray());
+                        "shardproof checkpoint 1",
+                        of.deployment(),
+                        of.entries(),
+                        of.recoveries(),
+                        of.position(),
+                        of.heads(),
+                        of.revoked())
+                .filter(Objects::nonNull)
+                .toArray());
         return Hashing.hmacSha256(deployment.signingKey().getBytes(UTF_8))
                 .hashString(content, UTF_8)
                 .toString();

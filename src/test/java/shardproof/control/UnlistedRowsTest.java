@@ -56,7 +56,9 @@ class UnlistedRowsTest extends OnErasures {
         UnlistedAdvice.follow(accept(byTenant ? tenants(3) : null, 0), site::call);
 
         site.delete("source");
-        site.write("source/shard=0/again", Stream.concat(Row.all(0).stream(), Row.all(3).stream()).toList());
+        site.write(
+                "source/shard=0/again",
+                Stream.concat(Row.all(0).stream(), Row.all(3).stream()).toList());
         site.write(archive(3), Row.all(3));
         if (late) {
             writeLate(0, 4);

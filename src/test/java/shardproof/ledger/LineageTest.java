@@ -179,8 +179,11 @@ class LineageTest {
     void aCheckpointWithoutAPositionStillCounts() {
         String heads = "[{\"job\":\"notes\",\"root\":\"a\",\"links\":[\"b\"]}]";
         String content = Sha256.hex("[\"shardproof checkpoint 1\",\"ours\",1,0," + heads + ",[]]");
-        String saved = "{\"deployment\":\"ours\",\"entries\":1,\"recoveries\":0,\"heads\":%s,\"revoked\":[],\"mac\":\"%s\"}"
-                .formatted(heads, Hashing.hmacSha256("a secret".getBytes(UTF_8)).hashString(content, UTF_8));
+        String saved =
+                "{\"deployment\":\"ours\",\"entries\":1,\"recoveries\":0,\"heads\":%s,\"revoked\":[],\"mac\":\"%s\"}"
+                        .formatted(
+                                heads,
+                                Hashing.hmacSha256("a secret".getBytes(UTF_8)).hashString(content, UTF_8));
 
         assertCompares(Json.parse(saved.getBytes(UTF_8), Checkpoint.class), LACKS_NOTES, true);
     }

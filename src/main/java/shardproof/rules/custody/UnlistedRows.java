@@ -31,7 +31,9 @@ public record UnlistedRows(Custody custody) {
     /** One id stands for all of a job's acts before ledger format 12, since their remainders do not name them. */
     public Optional<String> ofFormerActsIn(Job job, int shard) {
         Placing placing = Placing.of(job);
-        return formerIds(left -> left.shard() == shard || !placing.equals(left.terms().placing())).findFirst();
+        return formerIds(left ->
+                        left.shard() == shard || !placing.equals(left.terms().placing()))
+                .findFirst();
     }
 
     boolean isOfFormerActs(String id) {
@@ -53,7 +55,8 @@ public record UnlistedRows(Custody custody) {
 
     private static String advice(List<String> ids) {
         return "If those must stay gone, erase them in the source and in every waiting export; then, or if they may come back, run "
-                + ActAdvice.retire(String.join(" ", ids)) + ", which ends no obligation, but frees every shard of the job that an earlier act has stopped too";
+                + ActAdvice.retire(String.join(" ", ids))
+                + ", which ends no obligation, but frees every shard of the job that an earlier act has stopped too";
     }
 
     /** An erasure that was open at the upgrade gets a list only of the rows that were left. */

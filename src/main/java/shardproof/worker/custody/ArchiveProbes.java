@@ -85,7 +85,8 @@ record ArchiveProbes(TaskContext context) {
 
     Result.Named findReplicas(ProbeTask.FindReplicas task) throws IOException {
         var search = new ReplicaSearch(context.reaching(task.profiles()).store);
-        return new Result.Named(ask(() -> search.find(task.folders(), task.emptied())).stream().toList());
+        return new Result.Named(
+                ask(() -> search.find(task.folders(), task.emptied())).stream().toList());
     }
 
     private void requireOwnFiles() throws IOException {

@@ -32,7 +32,9 @@ record ReplicaSearch(Store store) {
         Set<MirroredFolders> live = Set.copyOf(pairs);
         ReadAhead.forPath(Stores.S3_SCHEME)
                 .forEach(
-                        Stream.concat(pairs.stream(), emptied.stream()).distinct().toList(),
+                        Stream.concat(pairs.stream(), emptied.stream())
+                                .distinct()
+                                .toList(),
                         _ -> 0,
                         pair -> danger(pair, !live.contains(pair)),
                         (_, danger) -> danger.ifPresent(dangers::add));
@@ -45,7 +47,8 @@ record ReplicaSearch(Store store) {
         if (isEmpty(copies)) {
             return Optional.empty();
         }
-        Optional<List<StoredFile>> originals = emptied ? Optional.of(filesShown(listing, pair.source())) : firstFiles(listing, pair.source());
+        Optional<List<StoredFile>> originals =
+                emptied ? Optional.of(filesShown(listing, pair.source())) : firstFiles(listing, pair.source());
         if (isEmpty(originals)) {
             return Optional.empty();
         }

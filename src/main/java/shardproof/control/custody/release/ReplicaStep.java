@@ -68,7 +68,11 @@ final class ReplicaStep {
         sources.stream().filter(source -> source.look().get().isNeeded()).forEach(source -> add(pairs, source, own));
         covering.stream()
                 .filter(Obligation::covers)
-                .forEach(owed -> sourceOf(owed).ifPresent(source -> add(CoveredTwins.isDeleted(session.ledger.find(owed.job()), owed) ? emptied : pairs, source, own)));
+                .forEach(owed -> sourceOf(owed)
+                        .ifPresent(source -> add(
+                                CoveredTwins.isDeleted(session.ledger.find(owed.job()), owed) ? emptied : pairs,
+                                source,
+                                own)));
         homes.stream()
                 .flatMap(List::stream)
                 .map(home -> home.withNode(null))
