@@ -166,15 +166,17 @@ public interface Reply {
             List<WorkerStatus> workers,
             List<String> jobsWithAlarms,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> waits,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Latency> stores) {
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Latency> stores,
+            Fleet fleet) {
         public Deployment {
+            fleet = Objects.requireNonNullElse(fleet, Fleet.QUIET);
             stores = List.copyOf(Objects.requireNonNullElse(stores, List.of()));
             jobsWithAlarms = List.copyOf(Objects.requireNonNullElse(jobsWithAlarms, List.of()));
             waits = List.copyOf(Objects.requireNonNullElse(waits, List.of()));
         }
 
         public Deployment(String id, String publicKey, List<String> jobs, List<WorkerStatus> workers) {
-            this(id, publicKey, jobs, workers, List.of(), List.of(), List.of());
+            this(id, publicKey, jobs, workers, List.of(), List.of(), List.of(), Fleet.QUIET);
         }
     }
 

@@ -2,6 +2,7 @@ package shardproof.control;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import shardproof.api.Fleet;
 import shardproof.api.JobStatus;
 import shardproof.api.Reply;
 import shardproof.api.Request;
@@ -52,8 +54,9 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
             Map<String, JobStatus.Progress> progress,
             List<Reply.WorkerStatus> workers,
             List<String> waits,
-            List<Latency> stores) {
-        static final Live NOTHING = new Live(Map.of(), List.of(), List.of(), List.of());
+            List<Latency> stores,
+            Fleet fleet) {
+        static final Live NOTHING = new Live(Map.of(), List.of(), List.of(), List.of(), Fleet.QUIET);
     }
 
     <R> R read(Request.Read<R> any) {
@@ -74,7 +77,8 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
                         live.workers(),
                         jobsWithAlarms(),
                         live.waits(),
-                        live.stores());
+                        live.stores(),
+ live.fleet());
         };
         return any.replyType().cast(reply);
     }
@@ -290,7 +294,17 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
         if (setAside.size() > MAX_WORKERS_NAMED) {
             warnings.add(setAside.size() - MAX_WORKERS_NAMED + " more workers are set aside.");
         }
+        if (!state.runs().isEmpty()) {
+            warnings.addAll(naming("Silent workers, whose tasks have gone to others: ", live.fleet().silent()));
+            warnings.addAll(naming("Slow workers: ", live.fleet().slow()));
+        }
         return warnings.isEmpty() ? null : warnings;
+    }
+
+    private static List<String> naming(String lead, List<String> workers) {
+        int more = workers.size() - MAX_WORKERS_NAMED;
+        String named = String.join(", ", Iterables.limit(workers, MAX_WORKERS_NAMED));
+        return workers.isEmpty() ? List.of() : List.of(lead + named + (more > 0 ? " and " + more + " more." : "."));
     }
 
     /** A bucket that no job names, such as a former archive's, may hold up any job. */

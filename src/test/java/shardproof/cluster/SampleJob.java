@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import shardproof.api.Event;
 import shardproof.api.JobStatus;
 import shardproof.api.Reply;
+import shardproof.api.Fleet;
 import shardproof.api.Request;
 import shardproof.certificate.SigningKey;
 import shardproof.common.Json;
@@ -67,6 +68,8 @@ final class SampleJob implements Function<Request<?>, Object> {
                 workers,
                 "jobsWithAlarms",
                 List.of(NAME),
+                "fleet",
+                new Fleet(List.of("worker-1"), List.of("worker-9"), 17),
                 "stores",
                 List.of(new Latency("s3://work/", Latency.Kind.WRITE, 400, 31, 1200, 3)));
     }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Activity;
+import shardproof.api.Fleet;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.WorkerActivity;
@@ -76,6 +77,24 @@ class FailingFleetTest {
     }
 
     @Test
+    void aWorkerThatFallsSilentIsSlowAtFirstAndStaysNamedUntilItIsBack() {
+        var _ = scheduler.submit(scan("held"));
+        var _ = scheduler.submit(scan("queued"));
+        poll("paused", 1);
+        poll("gone", 0);
+        assertThat(scheduler.fleet()).isEqualTo(new Fleet(List.of(), List.of(), 1));
+        tick(2);
+        assertThat(scheduler.fleet()).isEqualTo(new Fleet(List.of("paused", "gone"), List.of(), 1));
+        tick(60);
+        assertThat(scheduler.fleet()).isEqualTo(new Fleet(List.of(), List.of("paused", "gone"), 2));
+
+        poll("paused", 0);
+        assertThat(scheduler.fleet().silent()).containsExactly("gone");
+        tick(560);
+        assertThat(scheduler.fleet().silent()).containsExactly("paused");
+    }
+
+    @Test
     void eachLossBeforeACheckpointHalvesTheParts() {
         var _ = scheduler.submit(scan("scan"));
         killHolder("first", "a");
@@ -128,6 +147,7 @@ class FailingFleetTest {
 
         assertThat(scans).noneMatch(CompletableFuture::isDone);
         assertThat(attempts).isBetween(340, 400);
+        assertThat(scheduler.fleet().waitingTasks()).isZero();
         assertThat(scheduler.stall("job")).isEqualTo(keys ? "the keys are not accepted" : "the store is down");
 
         for (int second = 0; second < 31; second++) {

@@ -22,6 +22,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.Fleet;
 import shardproof.api.JobStatus;
 import shardproof.api.Reply;
 import shardproof.api.Request;
@@ -278,7 +279,8 @@ class OperatorRequestsTest extends OnSite {
                 List.of(
                         new Latency("s3://work/", Latency.Kind.WRITE, 40, 2000, 2500, 0),
                         new Latency("s3://work/", Latency.Kind.READ, 40, 20, 90, 0),
-                        new Latency(site.path("afar") + "/", Latency.Kind.READ, 40, 2000, 2500, 0)));
+                        new Latency(site.path("afar") + "/", Latency.Kind.READ, 40, 2000, 2500, 0)),
+ Fleet.QUIET);
         JobStatus status = new Views(ledger, new EvidenceStore(site.store, "/unused/"), live)
                 .read(new Request.Status("notes", null, null, false));
 

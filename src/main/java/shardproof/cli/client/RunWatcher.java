@@ -45,6 +45,8 @@ public final class RunWatcher {
     static JobStatus follow(Connection service, String job, long run, ProgressDisplay display)
             throws InterruptedException {
         long startNanos = System.nanoTime();
+        JobStatus last = null;
+        boolean wasAway = false;
         while (true) {
             JobStatus status;
             try {
@@ -56,8 +58,15 @@ public final class RunWatcher {
                 requireTime(service.deadline(), e.getMessage());
                 display.warn(List.of("waiting: " + e.getMessage()));
                 Thread.sleep(LONGEST_GAP_MILLIS);
+                wasAway = true;
                 continue;
             }
+            // A ledger from an older disk may never have heard of the run, or give its number to another.
+            if (wasAway && last != null && last.restored() == null && status.restored() != null) {
+                throw new UnavailableException("the ledger was recovered during this command, so run it again");
+            }
+            last = status;
+            wasAway = false;
             if (status.finishedRun() >= run) {
                 return status;
             }

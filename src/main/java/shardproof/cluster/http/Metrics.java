@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import shardproof.api.JobStatus;
 import shardproof.api.Reply;
 import shardproof.api.ShardStatus;
@@ -59,7 +60,21 @@ final class Metrics {
                 "running_tasks",
                 "Tasks that the workers run now.",
                 workers.stream().mapToLong(Reply.WorkerStatus::running).sum());
+        add(
+                "waiting_tasks",
+                "Tasks that more workers could run now.",
+                deployment.fleet().waitingTasks());
+        addTrouble("silent", deployment.fleet().silent().stream());
+        addTrouble("slow", deployment.fleet().slow().stream());
+        addTrouble(
+                "set_aside",
+                workers.stream().filter(worker -> worker.setAside() != null).map(Reply.WorkerStatus::name));
         deployment.stores().forEach(this::addStore);
+    }
+
+    /** Two workers may have one name, but a scrape must not repeat a series. */
+    private void addTrouble(String kind, Stream<String> workers) {
+        workers.distinct().forEach(name -> add("worker_trouble", "1 for a worker that is silent, slow or set aside.", 1, "worker", name, "kind", kind));
     }
 
     void addJob(JobStatus status) {

@@ -84,10 +84,12 @@ public final class Meter {
         Long secondsLeft = null;
         if (scanning && timedEffort > 0) {
             double effortPerRow = timedRows == 0 ? 0 : (double) timedEffort / (double) timedRows;
-            double left = (double) Effort.of(totalFiles - files, totalBytes - bytes)
-                    - (double) (shownRows - rows) * effortPerRow;
-            double perSecond = Math.max((double) timedEffort / seconds, (double) rate * effortPerRow);
-            secondsLeft = Math.round(Math.max(0, left) / perSecond);
+            double unfinished = (double) Effort.of(totalFiles - files, totalBytes - bytes);
+            // The rows include those of lost attempts, so they count only as far as running scans have opened files.
+            double begun = Math.min(
+                    (double) (shownRows - rows) * effortPerRow,
+                    unfinished * Math.min(1, (double) activity.filesBegun() / (double) (totalFiles - files)));
+            secondsLeft = Math.round((unfinished - begun) * seconds / ((double) timedEffort + begun));
         }
         return new JobStatus.Progress(
                 now, shownFiles, totalFiles, bytes, totalBytes, shownRows, rate, tasks, ofPhase, secondsLeft, stall);

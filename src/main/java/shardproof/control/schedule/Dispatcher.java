@@ -84,6 +84,11 @@ final class Dispatcher {
         return queue.hasOpen(job);
     }
 
+    /** Those of a paused run are left out, since more workers would not help it. */
+    int waitingTasks() {
+        return toRunAlone.size() + queue.size(job -> !(runs.get(job) instanceof RunPause run && run.isPaused()));
+    }
+
     void close(OpenTask task) {
         queue.closed(task);
         toRunAlone.remove(task);

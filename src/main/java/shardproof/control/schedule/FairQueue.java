@@ -1,6 +1,7 @@
 package shardproof.control.schedule;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -56,7 +57,11 @@ final class FairQueue {
     }
 
     int size() {
-        return waitingByJob.values().stream().mapToInt(NavigableSet::size).sum();
+        return size(_ -> true);
+    }
+
+    int size(Predicate<String> jobs) {
+        return Maps.filterKeys(waitingByJob, jobs::test).values().stream().mapToInt(NavigableSet::size).sum();
     }
 
     private int running(String job) {

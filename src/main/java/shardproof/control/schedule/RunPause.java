@@ -78,6 +78,10 @@ public final class RunPause {
         }
     }
 
+    boolean isPaused() {
+        return gap > 0;
+    }
+
     boolean isProbeDue(long now) {
         return gap > 0 && now == nextProbeAt;
     }

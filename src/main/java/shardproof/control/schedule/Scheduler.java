@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import shardproof.api.Activity;
+import shardproof.api.Fleet;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
@@ -78,6 +79,7 @@ public final class Scheduler {
 
     private final Map<String, Activity> activity = new HashMap<>();
     private final Attrition attrition = new Attrition();
+    private final SilentWorkers silent = new SilentWorkers();
     private final Stalls stalls = new Stalls();
     private final WorkerFaults faults = new WorkerFaults(this::present);
 
@@ -399,6 +401,7 @@ public final class Scheduler {
                 if (!worker.hasLeft()) {
                     LOG.info("Worker {} is lost, with {} tasks", worker.poll.name(), worker.leases.size());
                     attrition.workerLost();
+                    silent.lost(worker.poll.name(), ticks);
                 }
                 dropQuestions(worker);
                 List.copyOf(worker.leases).forEach(task -> lose(task, worker, "it has stopped several workers"));
@@ -474,6 +477,13 @@ public final class Scheduler {
                                 : String.join("; ", worker.poll.throttled().values()),
                         worker.poll.throttled()))
                 .toList();
+    }
+
+    public Fleet fleet() {
+        return new Fleet(
+                present().filter(worker -> onCluster && worker.lags(ticks)).map(worker -> worker.poll.name()).toList(),
+                silent.names(present().map(worker -> worker.poll.name()), ticks),
+                dispatcher.waitingTasks());
     }
 
     /** A worker that has left is remembered for one lease more, so that a late poll of it gets no task. */

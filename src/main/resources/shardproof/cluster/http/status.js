@@ -141,15 +141,22 @@ function showDeployment(deployment, job) {
   byId("job").value = job;
   byId("job-choice").hidden = names.length === 0;
 
-  const workers = deployment.workers.toSorted((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
+  const { slow, silent } = deployment.fleet;
+  const workers = [
+    ...deployment.workers.map((worker) => ({
+      ...worker,
+      trouble: worker.setAside ? `Set aside: ${worker.setAside}` : worker.throttled ?? (slow.includes(worker.name) ? "Slow" : null),
+    })),
+    ...silent.map((name) => ({ name, slots: 0, running: 0, trouble: "Silent" })),
+  ].toSorted((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
   if (!hasChanged("workers", workers)) return;
   const scrolled = byId("workers").firstElementChild?.scrollTop ?? 0;
-  fill("worker-count", `Workers: ${count(workers.length)}`);
+  fill("worker-count", `Workers: ${count(deployment.workers.length)}`);
   fill("workers", workers.length === 0
     ? quiet("No worker is in touch with the leader.")
     : table(["Name", "Slots", "Running tasks", "Finished tasks", "Trouble"], workers,
-      (worker) => [worker.name, worker.slots, worker.running, count(worker.finishedTasks),
-        worker.setAside ? `Set aside: ${worker.setAside}` : worker.throttled]));
+      (worker) => [worker.name, worker.slots, worker.running, worker.finishedTasks === undefined ? null : count(worker.finishedTasks),
+        worker.trouble]));
   byId("workers").firstElementChild.scrollTop = scrolled;
 }
 

@@ -11,6 +11,7 @@ import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import shardproof.api.Api;
+import shardproof.api.Fleet;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
@@ -68,7 +69,8 @@ class CheckWaiterTest {
                                                 workersAtLook.apply(++looks),
                                                 List.of(),
                                                 List.of("Gates wait."),
-                                                List.of()));
+                                                List.of(),
+                                                Fleet.QUIET));
             }
         };
         return CheckWaiter.await(api, new Request.Check(null, List.of(), false), Duration.ofMillis(10), told::add);

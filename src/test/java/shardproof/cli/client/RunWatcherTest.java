@@ -54,6 +54,15 @@ class RunWatcherTest {
     }
 
     @Test
+    void aRunIsNotWaitedForOnALedgerThatComesBackRecovered() throws InterruptedException {
+        follow(false, Duration.ofMinutes(1), status(6, SCANNING, true), election, status(7, null, true));
+
+        assertThatThrownBy(() -> follow(false, Duration.ofMinutes(1), status(6, SCANNING), election, status(5, null, true)))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContaining("run it again");
+    }
+
+    @Test
     void theTimeoutNamesWhatTheRunWaitsFor() {
         var stalled = new Progress("scanning", 1, 2, 1, 2, 1, 1, 1, Activity.NONE, null, "the store is down");
 
@@ -129,6 +138,10 @@ class RunWatcherTest {
     }
 
     private static JobStatus status(long finishedRun, Progress progress) {
+        return status(finishedRun, progress, null);
+    }
+
+    private static JobStatus status(long finishedRun, Progress progress, Boolean restored) {
         return new JobStatus(
                 "job",
                 List.of(),
@@ -138,7 +151,7 @@ class RunWatcherTest {
                 progress,
                 null,
                 null,
-                null,
+                restored,
                 null,
                 List.of(),
                 List.of(),

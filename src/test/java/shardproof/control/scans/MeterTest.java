@@ -22,24 +22,35 @@ class MeterTest {
 
     @Test
     void theRowsOfRunningScansCountTowardTheRateAndTheTimeLeft() {
+        finishOneOfTenScans();
+
+        assertThat(tick(5500, 9))
+                .returns(5000L, JobStatus.Progress::rows)
+                .returns(500L, JobStatus.Progress::rowsPerSecond)
+                .returns(10L, JobStatus.Progress::secondsLeft);
+    }
+
+    @Test
+    void theRowsOfLostScansDoNotShortenTheTimeLeft() {
+        finishOneOfTenScans();
+
+        assertThat(tick(20_000, 0).secondsLeft()).isEqualTo(90);
+    }
+
+    private void finishOneOfTenScans() {
         CompletableFuture<ScanResult.ScanOutcome> first = new CompletableFuture<>();
         var _ = meter.count(CHUNK, first);
         for (int other = 1; other < 10; other++) {
             var _ = meter.count(CHUNK, new CompletableFuture<>());
         }
         for (int tick = 1; tick < 10 * TICKS_PER_SECOND; tick++) {
-            tick(500);
+            tick(500, 10);
         }
 
         first.complete(new ScanResult.Scanned(CHUNK, Digest.EMPTY, 1, 1000, "page", new Ref("summary", 4), List.of()));
-
-        assertThat(tick(5500))
-                .returns(5000L, JobStatus.Progress::rows)
-                .returns(500L, JobStatus.Progress::rowsPerSecond)
-                .returns(10L, JobStatus.Progress::secondsLeft);
     }
 
-    private JobStatus.Progress tick(long readRows) {
-        return meter.tick(null, 0, new WorkerActivity(new Activity(0, readRows, 0), 0), null);
+    private JobStatus.Progress tick(long readRows, long filesBegun) {
+        return meter.tick(null, 0, new WorkerActivity(new Activity(0, readRows, 0), filesBegun), null);
     }
 }
