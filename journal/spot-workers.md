@@ -54,10 +54,16 @@ A scan took about 12 s. Everything shared four cores. Each figure is one run, ov
 With six workers the cores were the limit: starting a JVM every 3.3 s kept three of the four busy. The goals are met only in the last row, where they were not.
 A worker that gets SIGTERM also lives some seconds longer than before, since the scenario waits for its end. The two ways of cutting were not measured apart.
 
+## What operators see
+
+A lost worker used to vanish from every view after 5 s. The leader now keeps its name for ten minutes, or until a worker of that name polls. These names stand beside the list of workers and not in it, because commands take an empty list to mean that nobody can serve them.
+`waiting_tasks` leaves out paused runs, so that an autoscaler starts no machines for an outage.
+
+The time left counted every row that was read as done, so a fleet that kept losing its scans showed "0:00 left". Rows of unfinished scans now count only as far as running scans have opened files.
+
 ## What is left
 
 - A file is never cut. If one takes longer than the 20 s of notice, its part is lost.
 - A scan that has made a checkpoint keeps no tally by tenant, like one that has inherited files, so an audit reads those files again for it.
-- The time left still counts the rows of lost attempts as done.
 
 `FailingFleetTest` tests the scheduler's rules, `UnaidedRunTest` both signals on real processes, and `SimulationTest` has seeds whose workers leave in mid-scan.

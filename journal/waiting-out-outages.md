@@ -23,6 +23,7 @@ The client waits for a cluster for as long as it takes, and `--timeout` bounds t
 | What | Why |
 |---|---|
 | The timer's listing, after ten minutes | Its failure must reach `status`, which then says that the verdicts may be out of date. |
+| An audit's listing of released sources, and its probes once that has failed | [Such a source may be gone for good.](bugs/audit-waits-for-gone-source.md) |
 | A gate, and the release at a run's end | A release must follow its request closely. |
 | The shards of a database that is down, after ten minutes | One dead server of 150 would otherwise hold up all verdicts. |
 | Expired keys or a full disk under `--state` | Keys from the environment cannot change, and the command holds the folder. |
