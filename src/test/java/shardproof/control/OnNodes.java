@@ -54,6 +54,8 @@ abstract class OnNodes extends OnSite {
 
     volatile BiConsumer<String, Task<?>> beforeTask = (_, _) -> {};
 
+    volatile Worker.Runner work = TaskRunner::run;
+
     volatile Consumer<Request<?>> beforeWorkersRequest = _ -> {};
 
     /** A question whose answer nobody takes. */
@@ -129,7 +131,7 @@ abstract class OnNodes extends OnSite {
                 var _ = TaskRunner.run(
                         new Assignment("", given.job(), given.revision(), question, false), context, _ -> {});
             }
-            return TaskRunner.run(given, context, beforeFile);
+            return work.run(given, context, beforeFile);
         };
         Api line = new DirectApi(leader.control, request -> {
             beforeWorkersRequest.accept(request);
