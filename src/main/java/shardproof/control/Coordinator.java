@@ -104,7 +104,8 @@ final class Coordinator implements Service {
         scheduler.tick();
         alarms.tick();
         audits.tick();
-        live = new Views.Live(drivers.tick(), scheduler.workers(), precedence.notices(), latencies.tick(), scheduler.fleet());
+        live = new Views.Live(
+                drivers.tick(), scheduler.workers(), precedence.notices(), latencies.tick(), scheduler.fleet());
     }
 
     /** {@code name} is that under which the ledger remembers the request, if its sender gave it one. */

@@ -78,7 +78,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
                         jobsWithAlarms(),
                         live.waits(),
                         live.stores(),
- live.fleet());
+                        live.fleet());
         };
         return any.replyType().cast(reply);
     }
@@ -295,7 +295,9 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
             warnings.add(setAside.size() - MAX_WORKERS_NAMED + " more workers are set aside.");
         }
         if (!state.runs().isEmpty()) {
-            warnings.addAll(naming("Silent workers, whose tasks have gone to others: ", live.fleet().silent()));
+            warnings.addAll(naming(
+                    "Silent workers, whose tasks have gone to others: ",
+                    live.fleet().silent()));
             warnings.addAll(naming("Slow workers: ", live.fleet().slow()));
         }
         return warnings.isEmpty() ? null : warnings;

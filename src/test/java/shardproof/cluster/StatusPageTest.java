@@ -63,7 +63,10 @@ class StatusPageTest {
         assertThat(browser.driver.getCurrentUrl()).isEqualTo(controls.url(1) + "/#job=" + SampleJob.NAME);
         assertThat(browser.count("#grid button")).isEqualTo(150);
         assertThat(browser.count("#grid .MISMATCH")).isEqualTo(3);
-        assertThat(browser.find("#workers").getText()).contains(MARKUP).containsPattern("worker-1.*Slow").containsPattern("worker-9.*Silent");
+        assertThat(browser.find("#workers").getText())
+                .contains(MARKUP)
+                .containsPattern("worker-1.*Slow")
+                .containsPattern("worker-9.*Silent");
         assertThat(browser.find("#notes").getText())
                 .contains(MARKUP + ": the footer is cut short", "No certificate passes", MARKUP + ": connection reset");
 

@@ -280,7 +280,7 @@ class OperatorRequestsTest extends OnSite {
                         new Latency("s3://work/", Latency.Kind.WRITE, 40, 2000, 2500, 0),
                         new Latency("s3://work/", Latency.Kind.READ, 40, 20, 90, 0),
                         new Latency(site.path("afar") + "/", Latency.Kind.READ, 40, 2000, 2500, 0)),
- Fleet.QUIET);
+                Fleet.QUIET);
         JobStatus status = new Views(ledger, new EvidenceStore(site.store, "/unused/"), live)
                 .read(new Request.Status("notes", null, null, false));
 

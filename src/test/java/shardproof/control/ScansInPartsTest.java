@@ -2,7 +2,6 @@ package shardproof.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
-import static shardproof.control.Site.source;
 import static shardproof.control.Site.verdicts;
 import static shardproof.reconcile.Verdict.MISMATCH;
 import static shardproof.reconcile.Verdict.REFUSED;
@@ -107,7 +106,9 @@ class ScansInPartsTest extends OnNodes {
         };
 
         assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
-        assertThat(sound.takeReads()).filteredOn(path -> path.contains(archive(0))).hasSize(2);
+        assertThat(sound.takeReads())
+                .filteredOn(path -> path.contains(archive(0)))
+                .hasSize(2);
     }
 
     @Test
@@ -128,6 +129,7 @@ class ScansInPartsTest extends OnNodes {
                 given.light(),
                 given.places(),
                 given.load(),
-                new Assignment.Parts(EACH_FILE, given.parts() == null ? null : given.parts().from()));
+                new Assignment.Parts(
+                        EACH_FILE, given.parts() == null ? null : given.parts().from()));
     }
 }

@@ -74,7 +74,15 @@ final class Metrics {
 
     /** Two workers may have one name, but a scrape must not repeat a series. */
     private void addTrouble(String kind, Stream<String> workers) {
-        workers.distinct().forEach(name -> add("worker_trouble", "1 for a worker that is silent, slow or set aside.", 1, "worker", name, "kind", kind));
+        workers.distinct()
+                .forEach(name -> add(
+                        "worker_trouble",
+                        "1 for a worker that is silent, slow or set aside.",
+                        1,
+                        "worker",
+                        name,
+                        "kind",
+                        kind));
     }
 
     void addJob(JobStatus status) {

@@ -61,7 +61,9 @@ final class FairQueue {
     }
 
     int size(Predicate<String> jobs) {
-        return Maps.filterKeys(waitingByJob, jobs::test).values().stream().mapToInt(NavigableSet::size).sum();
+        return Maps.filterKeys(waitingByJob, jobs::test).values().stream()
+                .mapToInt(NavigableSet::size)
+                .sum();
     }
 
     private int running(String job) {

@@ -481,7 +481,10 @@ public final class Scheduler {
 
     public Fleet fleet() {
         return new Fleet(
-                present().filter(worker -> onCluster && worker.lags(ticks)).map(worker -> worker.poll.name()).toList(),
+                present()
+                        .filter(worker -> onCluster && worker.lags(ticks))
+                        .map(worker -> worker.poll.name())
+                        .toList(),
                 silent.names(present().map(worker -> worker.poll.name()), ticks),
                 dispatcher.waitingTasks());
     }

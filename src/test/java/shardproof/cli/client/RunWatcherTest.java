@@ -57,7 +57,8 @@ class RunWatcherTest {
     void aRunIsNotWaitedForOnALedgerThatComesBackRecovered() throws InterruptedException {
         follow(false, Duration.ofMinutes(1), status(6, SCANNING, true), election, status(7, null, true));
 
-        assertThatThrownBy(() -> follow(false, Duration.ofMinutes(1), status(6, SCANNING), election, status(5, null, true)))
+        assertThatThrownBy(() ->
+                        follow(false, Duration.ofMinutes(1), status(6, SCANNING), election, status(5, null, true)))
                 .isInstanceOf(UnavailableException.class)
                 .hasMessageContaining("run it again");
     }
