@@ -117,6 +117,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 
 ## `cli.client`
 
+- [A client could wait for a run that a recovered ledger had forgotten](client-waits-for-forgotten-run.md) (**left open**)
 - [A cluster refused to release many shards of a wide table](cluster-refuses-release-of-many-shards.md)
 
 ## `cluster`

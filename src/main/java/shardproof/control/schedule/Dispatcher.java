@@ -86,7 +86,8 @@ final class Dispatcher {
 
     /** Those of a paused run are left out, since more workers would not help it. */
     int waitingTasks() {
-        return toRunAlone.size() + queue.size(job -> !(runs.get(job) instanceof RunPause run && run.isPaused()));
+        return toRunAlone.size()
+                + queue.size(job -> !runs.containsKey(job) || !runs.get(job).isPaused());
     }
 
     void close(OpenTask task) {
