@@ -823,6 +823,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 
 - [A credential helper that never ended held up every request](credential-helper-hangs.md)
 - [An endpoint such as `http://minio_1:9000` crashed](endpoint-with-underscore-crashes.md)
+- [A hedged write undid a later one](hedged-write-undid-a-later-one.md)
 - [MinIO hides `a/b` beside an object `a` (narrowed, still open)](k09-minio-hides-file.md) (**left open**)
 - [An access key without its secret gave way to the machine's role](key-without-secret-signs-as-machine.md)
 - [A lifecycle rule with two prefixes was read by the wrong one](lifecycle-rule-with-two-prefixes.md)

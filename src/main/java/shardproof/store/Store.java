@@ -238,7 +238,8 @@ public interface Store extends AutoCloseable {
     /** Whether a write must outlast a power loss. */
     enum Durability {
         SYNCED,
-        /** Only for a path that gets no other content soon, since a second copy of the write may land late. */
-        CACHED
+        CACHED,
+        /** Cached, and only for a path that is named by its content, since a second copy of the write may land late. */
+        REPEATABLE
     }
 }

@@ -111,7 +111,7 @@ public final class Scratch {
     Ref put(IndexWriter index, MemorySegment object) throws IOException {
         ByteBuffer entries = index.content();
         Ref ref = new Ref(Sha256.hex(MemorySegment.ofBuffer(entries)), entries.remaining(), object.byteSize());
-        writer.write(folderOf(ref) + ref.sha256(), object, Store.Durability.CACHED);
+        writer.write(folderOf(ref) + ref.sha256(), object, Store.Durability.REPEATABLE);
         writtenBytes.add(object.byteSize());
         return ref;
     }

@@ -202,13 +202,13 @@ public final class S3Store implements Store {
         return client.retries(object).run(() -> UnpinnedRead.whole(client, object));
     }
 
-    /** S3 has made an object durable by the time it answers, so the two kinds of write differ only in their hedging. */
+    /** S3 has made an object durable by the time it answers, so the kinds of write differ only in their hedging. */
     @Override
     public void write(String path, MemorySegment content, Durability durability) throws IOException {
         if (content.byteSize() > LARGEST_PUT_BYTES) {
             throw new IOException(path + ": larger than the 5 GiB that S3 takes in one request");
         }
-        client.call(put(path, content, durability == Durability.CACHED));
+        client.call(put(path, content, durability == Durability.REPEATABLE));
     }
 
     @Override

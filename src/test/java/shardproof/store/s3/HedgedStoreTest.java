@@ -31,6 +31,7 @@ import shardproof.store.Stores;
 import shardproof.store.server.Bucket;
 import shardproof.store.server.LoopbackS3;
 import shardproof.store.server.ServedObject;
+import shardproof.workstore.Scratch;
 
 /** No request here is given up within an hour, so only a hedge gets past a silence. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -88,10 +89,11 @@ class HedgedStoreTest {
         assertThat(store.read(PATH)).isEqualTo(content);
     }
 
-    @Test
-    void onlyAWriteThatMayLandLateIsHedged() throws IOException {
+    @ParameterizedTest
+    @EnumSource(names = {"SYNCED", "CACHED"})
+    void onlyAWriteThatMayLandLateIsHedged(Durability other) throws IOException {
         stallNext(proxy, Delivery.SILENCE);
-        store.write("s3://data/scratch", MemorySegment.ofArray(new byte[3]), Durability.CACHED);
+        new Scratch(store, "s3://data/work/", "job").putWhole(new byte[3]);
 
         requests.set(0);
         proxy.apply((request, s3) -> {
@@ -99,7 +101,7 @@ class HedgedStoreTest {
             Thread.sleep(Hedging.LEAST_PATIENCE.multipliedBy(4));
             return s3.ask(request);
         });
-        store.write("s3://data/mark", MemorySegment.ofArray(new byte[3]), Durability.SYNCED);
+        store.write("s3://data/mark", MemorySegment.ofArray(new byte[3]), other);
         assertThat(requests).hasValue(1);
     }
 
