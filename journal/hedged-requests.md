@@ -16,7 +16,7 @@ Both fill one buffer, each byte from the answer that reaches it first, but only 
 | Give up the silent request early, within a budget | It is simpler, and a download would resume at its last byte. But a store that has become slow for all would lose the work on each such request. Not built. |
 | Hedge at the 95th percentile | On S3 that is about 100 ms, which a pause of the worker itself can reach. Scans read ahead, so such waits cost them little. |
 | Take the patience from the slowest 1% | With 1% of stalls, the stalls would set the mark that is to find them. |
-| Hedge every write | A second copy can land after a later write or deletion, and the marks of control nodes change under one name. Only writes of scratch, which is named by its content, are hedged. |
+| Hedge every write | A second copy can land after a later write or deletion, and the marks of control nodes change under one name. Only writes of scratch, which is named by its content, are hedged. At first [every write without a sync was](bugs/hedged-write-undid-a-later-one.md). |
 
 **The budget.** Twenty prompt answers pay for one hedge, and a worker saves up ten for each bucket. A throttled answer, a 503, a timeout or an answer that takes over 5 s takes all that is saved. A hedge also needs a free place under the limit on requests in flight,
 and a turn under [the cap](request-cap-and-bill.md), and it waits for neither. So a store that hangs gets ten more requests from each worker, and one that throttles next to none.

@@ -28,7 +28,7 @@ up to twice as long as during the one before, so **the requests are exact and th
 | `bundle`; `restore` | 20; 26 | 8.7; 14 |
 
 These figures are from before each comparison stored a tally. Afterwards, the repair among 1,000 shards made 6,548 requests, of which the control nodes made 2,119 instead of 110.
-That run was not profiled. The likely cause is that a dropped tally makes the removal of evidence read every root again.
+A dropped tally [made the removal of evidence read every root](bugs/dropped-tally-read-every-root.md). With that mended, the repair makes 4,534, and the control nodes 113. The other 1,000 match the one tally that each comparison writes.
 
 ## What the profiles showed
 
@@ -55,7 +55,7 @@ A job of under 512 shards has no batches. If a batch has any trouble but an outa
 ## Transfers
 
 Objects that are named by their hashes need no ledger, so a follower now reads and writes them itself, in batches of about 4 MB. The leader takes over if a follower fails or takes 15 s.
-A follower answers only while it knows a leader, since it might otherwise have missed a revocation. The client could have gone to the work store directly, but operators have no keys for it.
+A follower answers only while it knows a leader, since it might otherwise have missed a revocation, and while it [sees that leader's work store](bugs/follower-without-work-store.md). The client could have gone to the work store directly, but operators have no keys for it.
 
 A key index travels in pieces of 4 MB, each checked against the run's index before it leaves. At a restore the pieces wait in the work store, because each may come through another node,
 and the last one joins them in a temporary file. So the limits of 64 MB a run, and of 1 GiB each for keys and for erasures' lists, are gone. A run whose size an old version has not recorded is still left out.
@@ -78,7 +78,9 @@ A relocated copy of its Ed25519 classes is the next thing to try. `restore` also
 **A repair still touches every shard.** A frozen archive is part of each shard's manifest, so each gets a new root: one write. Its comparison adds two reads. Naming a comparison by the hashes of
 its shard's blocks would spare those, but would put one more task on the path to a verdict. A first `verify` still spends 30,000 requests on the lists of its 10,000 chunks.
 
-**The release sent 150,000 HEADs to the archive, against 100,000 before,** in both runs of 10,000 shards and not with 1,000. A second copy of the expiry probe, taken for a straggler, would explain that. It was not confirmed.
+**The release sent 150,000 HEADs to the archive, against 100,000 before,** in both runs of 10,000 shards and not with 1,000. Two workers ask each file, and a third pass fits a copy of the first probe, taken for a straggler.
+The scheduler gives every probe the same effort, so after a gate of one shard it expects about two seconds. In a trial with 6,000 archive files, a gate of one shard and then one of all, at 60 ms a request, the second sent 18,011 HEADs.
+It was left so. Only an idle worker makes a copy, and to scale the patience by the shards would let a hung mount hold a gate for that many times as long.
 
 **Top-ups still read old files.** The first guess was that the archive's key index could spare them. But `TopUpStage` reads the shard's keys without that index on purpose, since no source vouches for it any more.
 And the index mistakes one absent key in 45,000 for a present one, so a million later keys match every row group. Each file needs a confirmed extent of its keys, as range jobs have for their column.

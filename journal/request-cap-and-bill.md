@@ -24,6 +24,9 @@ but production is throttled in the same moment. And `plan` showed bytes and file
 In one trial, six workers with a cap of 48 verified 4,042 files in an imitated S3. The store counted 47 requests in the median second, and 50 in the busiest.
 The job took 194 s instead of 79, beside another cluster on the same cores, and its answers were right. A cap that binds also slows the work store's requests.
 
+In another, four workers joined two under a cap of 60. No second had more than 60 of the workers' requests. But the rate then fell to 30, and to 20 for most of the run, which are the shares of three workers and of two.
+So under a cap, a worker without a task makes a run slower.
+
 ## The bill
 
 A listing shows the storage class, but neither the encryption nor the archive tiers of Intelligent-Tiering. It names a checksum's algorithm, but a composite checksum may still be unusable.
