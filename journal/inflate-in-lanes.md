@@ -106,6 +106,6 @@ Its trial costs 0.3 s, and starts after 512 MB of text that is not ASCII.
 
 ## Seeing that a kernel is compiled
 
-`tools/benchmark/kernels.py` races each kernel against its plain twin at three widths, and counts the bytes that each allocates. Time alone is a poor sign, since a kernel that allocates can still win.
+`tools/benchmark/kernels.py` races each kernel against its plain twin at each width, and counts the bytes that each allocates. Time alone is a poor sign, since a kernel that allocates can still win.
 With one helper of the lanes kept from being inlined, it showed 4.4 MB a run and 0.62 times the plain speed, and failed.
 The compiler stops inlining a class's own methods once the caller has 18,000 nodes, even against `CompileCommand=inline`. The Vector API's methods are exempt, so long kernels call it directly.

@@ -940,6 +940,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A worker without the archive's mount made equal sides a MISMATCH](unmounted-worker-false-mismatch.md)
 - [A source passed as its own archive](unmounted-worker-releases-only-copy.md)
 - [The upgrade step for Spark intervals was refused after a release](upgrade-step-for-intervals-is-refused.md)
+- [Without AVX, the trial of the vector test of UTF-8 took ten CPU seconds](utf8-trial-without-avx.md)
 - [A leader behind a firewall stalled a lone worker's audit](walled-leader-stalls-lone-worker.md)
 - [A worker that lost sight of its bucket during an audit voided every verdict](worker-goes-blind-after-look.md)
 - [Workers on one older copy confirmed each other's listings](workers-share-an-older-copy.md)

@@ -13,7 +13,9 @@ import tempfile
 import jvm
 
 # 128 bits are what most ARM processors have.
-WIDTHS = [[], *([["-XX:UseAVX=2"]] if platform.machine() == "x86_64" else []), ["-XX:MaxVectorSize=16"]]
+WIDTHS = [[], ["-XX:MaxVectorSize=16"]]
+if platform.machine() == "x86_64":
+    WIDTHS += [["-XX:UseAVX=2"], ["-XX:UseAVX=0"]]
 
 
 def main() -> None:

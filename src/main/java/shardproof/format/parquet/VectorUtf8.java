@@ -87,8 +87,10 @@ final class VectorUtf8 implements Utf8.Kernel {
     private static final ByteVector BELOW_FOUR = table(0xf0 - 0x80);
     private static final ByteVector TOP_BIT = table(TWO_FOLLOWERS);
 
+    /** An x86 processor with only 128 bits may lack AVX. The JVM then emulates this kernel, whose trial would run to its limit. */
     static boolean suitsProcessor() {
-        return ByteVector.SPECIES_PREFERRED.length() >= BYTES.length();
+        int leastBits = "aarch64".equals(System.getProperty("os.arch")) ? 128 : 256;
+        return ByteVector.SPECIES_PREFERRED.vectorBitSize() >= leastBits;
     }
 
     /** An index wraps around and the tables repeat, so only its low four bits count. */
