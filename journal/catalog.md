@@ -80,8 +80,11 @@ A rolling audit reads whole segments, of up to 2,000 files, so it can exceed its
 **The gate beside a million files misses its 10 s.** Workers and control nodes spent 27 core-seconds on it, on the four cores that the mock used too. They read the manifest twice, for the listing and for the question of expiry, and made about 4,000 requests for single files.
 After a compaction the gate first lists for unchanged files, then lists again, reads a gigabyte of segments and pages, and writes a manifest of the files that it found. One pass could do for both.
 
-**The gate among 100 jobs was not measured again.** A run with 11 jobs showed nine tasks for each archive of the others instead of one, but its wave never ended and was stopped. It had only 150 live shards for ten writes a second, which probably voided it each time.
-The load charges 20 microseconds for each of 240 million listed files, so its 256 slots need 19 s at least, and 15 s cannot be met by listing.
+**The gate among 100 jobs misses its 15 s.** `scripts/control-plane-load years` ran once, on 32 cores at a load of 45 to 100, and the wave's release took 51 s instead of 84. It ran 891 tasks for the ranges of the other 99 archives, with 229,000 requests to S3 and 167,000 to the work store, and 2,249 tasks that ask about expiry.
+The load charges 20 microseconds for each of their 165 million files, which alone is 13 s of its 256 slots, and lets the work store serve 5,500 requests a second, which makes 30 s for their pages. So 15 s cannot be met while each gate reads every manifest. Those are the model's floors, and no profile was taken.
+
+An earlier run with 11 jobs and 150 live shards was stopped because its wave seemed never to end. We guessed that the writes voided it each time, but the model's writes touch no verdict. The wave is the only part that scans in real time, and ten of 150 shards are 13 times the rows of ten of 2,000.
+With two jobs of ten million files and 150 live shards, it took one round and 131 s. Lowering `--jobs` without `--files` makes each job larger still, so eleven could need 20 minutes. The stopped run itself was not repeated.
 
 ## What went wrong
 
