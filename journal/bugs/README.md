@@ -107,6 +107,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A refused shard kept its earlier list under `--out`](stale-list-after-refused-release.md)
 - [A new certificate was saved beside an older one's receipt](stale-receipt-beside-new-certificate.md)
 - [Spark read the folder `keep=7d` as 7.0](suffixed-folder-read-as-number.md)
+- [An audit of a job without shards ran out of memory](tally-of-every-key.md)
 - [Engines guessed a folder's text to be a number](text-folder-read-as-number.md)
 - [A stopped replica passed for a primary](unseen-replica-is-released.md)
 - [An upgrade or a new column blocked a half-deleted table](upgrade-blocks-half-deleted-xml-table.md)

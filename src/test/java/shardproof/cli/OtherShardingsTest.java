@@ -59,6 +59,21 @@ class OtherShardingsTest {
     }
 
     @Test
+    void anAuditOfOneDatabaseKeepsNoCopyOfItsManyKeys() throws Exception {
+        String rows = "SELECT md5(n::VARCHAR) AS id, 'text' AS body FROM range(%d) t(n)";
+        site.write("src/a.parquet", rows.formatted(60_000));
+        site.write("arc/a.parquet", rows.formatted(60_000));
+        site.init().expect(0);
+        release("0");
+        site.run("audit", site.job()).expect(0);
+
+        auditBundle(0);
+        assertThat(Files.size(site.root().resolve("bundle-0"))).isLessThan(60_000 * 16);
+        site.write("arc/a.parquet", rows.formatted(59_999));
+        site.run("audit", site.job()).expect(1);
+    }
+
+    @Test
     void aChildTableGoesFromADraftToAnAuditedErasure() throws Exception {
         writeBoth("a", 0, 0, 30);
         writeBoth("a", 1, 0, 30);

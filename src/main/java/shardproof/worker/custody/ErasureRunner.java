@@ -156,7 +156,7 @@ record ErasureRunner(TaskContext context, TaskStores stores, InputReader reader)
         var now = new Tally();
         for (ErasureTask.Addends shard : task.archive()) {
             Tally part = tally(shard);
-            if (part == null || now.tenants() + part.tenants() > Tally.MAX_TENANTS) {
+            if (part == null || now.tenants() + part.tenants() > TenantDigests.mostTenants(context.job)) {
                 return ClosestTally.NONE;
             }
             now.add(ByteBuffer.wrap(part.bytes()), false);
@@ -283,11 +283,11 @@ record ErasureRunner(TaskContext context, TaskStores stores, InputReader reader)
         Scratch scratch = stores.scratch();
         scratch.readAhead()
                 .forEach(parts, Ref::indexBytes, part -> scratch.open(part).read(shard, shard), (_, blocks) -> {
-                    if (tally.tenants() <= Tally.MAX_TENANTS) {
+                    if (tally.tenants() <= TenantDigests.mostTenants(context.job)) {
                         blocks.forEach(block -> tally.add(block.content(), subtract));
                     }
                 });
-        return tally.tenants() <= Tally.MAX_TENANTS;
+        return tally.tenants() <= TenantDigests.mostTenants(context.job);
     }
 
     private String store(Tally tally, ErasureTask.Addends addends) throws IOException {

@@ -13,6 +13,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import shardproof.job.Job;
+import shardproof.job.ShardScheme;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Tally;
 import shardproof.scan.RowBatch;
@@ -22,13 +23,23 @@ import shardproof.workstore.Scratch;
 
 /** One task's sums by shard and tenant. Once they are too many, it gives up on the shard that has the most. */
 public final class TenantDigests {
+    /** Without shards, each row may be a tenant of its own, and a tally would be a copy of all keys. */
+    private static final int MOST_WITHOUT_SHARDS = 50_000;
+
     private final int keyColumn;
+    private final int mostTenants;
     private final SortedMap<Integer, Tally> byShard = new TreeMap<>();
     private final Set<Integer> crowded = new TreeSet<>();
     private int tenants;
 
     public TenantDigests(Job table) {
         keyColumn = table.key().indexOf(table.shardColumn());
+        mostTenants = mostTenants(table);
+    }
+
+    /** A shard with more gets no tally. */
+    public static int mostTenants(Job table) {
+        return table.shardScheme().equals(ShardScheme.SINGLE) ? MOST_WITHOUT_SHARDS : Tally.MAX_TENANTS;
     }
 
     public void add(RowBatch batch, boolean subtract) {
@@ -65,7 +76,7 @@ public final class TenantDigests {
         tenants -= tally.tenants();
         tally.add(tenant, rows);
         tenants += tally.tenants();
-        if (tenants > Tally.MAX_TENANTS) {
+        if (tenants > mostTenants) {
             Map.Entry<Integer, Tally> most = Collections.max(
                     byShard.entrySet(),
                     Comparator.comparingInt(each -> each.getValue().tenants()));
