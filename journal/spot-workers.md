@@ -67,3 +67,10 @@ The time left counted every row that was read as done, so a fleet that kept losi
 - A scan that has made a checkpoint keeps no tally by tenant, like one that has inherited files, so an audit reads those files again for it.
 
 `FailingFleetTest` tests the scheduler's rules, `UnaidedRunTest` both signals on real processes, and `SimulationTest` has seeds whose workers leave in mid-scan.
+
+## A second look
+
+A tester (a model) changed a copy of the worker so that it cut every scan into two to seven parts, and broke off at random between files. Some 4,000 fast tests and 33 tests of database sources then ran.
+Eight failed, and none for a wrong answer: six count how often a damaged file is read, which the last part does once more, and two expect a result where the copy gave a checkpoint. `ScansInPartsTest` keeps the main cases.
+
+Two real workers, each signalled about every 15 s, gave the right keys also when the leader was killed twice or scratch objects were lost. With lives of about 8 s on crowded cores, two such jobs had not ended after 200 s, and the cause was not sought.

@@ -57,3 +57,5 @@ The long outage was not repeated after that fix. The run with expired keys lost 
 
 `SimulationTest` has seeds with outages and expired keys, one in eight for over ten minutes across a change of leader. `UnaidedRunTest` kills a real leader in an outage.
 Three tests that expected the old end were changed: `OutageTest` and `StatusPageOnS3Test` now expect the run to wait and then to finish, and `RunWatcherTest` expects the client to give up only at its timeout.
+
+On real processes, a credential helper that failed for 75 s in mid-run cost only that time. `status` gave no cause meanwhile, since a worker waits two minutes for its helper before it reports.
