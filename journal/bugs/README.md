@@ -98,6 +98,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [The release and the guard each misjudged a replication group](replication-groups-are-misjudged.md)
 - [A list without places deleted a mirror's files](respelt-source-loses-its-place.md)
 - [`restore` took a damaged bundle in silence](restore-accepts-damaged-bundle.md)
+- [A rollback was blamed on an earlier drill](rollback-blamed-on-a-drill.md)
 - [A folder `month=+1` counted as another month](signed-folder-hides-duplicates.md)
 - [A source's folder `region=eu/` was ignored](source-folder-column-lost.md)
 - [A source that was partitioned by a float of 32 bits or by bytes was refused](source-folder-spelling-refused.md)

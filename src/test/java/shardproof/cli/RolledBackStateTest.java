@@ -200,6 +200,15 @@ class RolledBackStateTest {
                 .isFalse();
     }
 
+    /** An operator who knows that the drill deleted nothing would delete the only witness of the lost release. */
+    @Test
+    void aRollbackIsNotBlamedOnAnEarlierDrill() throws IOException {
+        run(root.resolve("drill"), "restore", "--bundle", root.resolve("latest.zip"));
+        Backups.copy(root.resolve("backup"), site.state());
+
+        assertThat(site.onJob("audit").expect(3).err()).contains(LACKS).doesNotContain("a trial", "seen at");
+    }
+
     @Test
     void aJobThatWasHandedOverOwesItsFormerLedgerNothing() {
         Path successor = root.resolve("successor");

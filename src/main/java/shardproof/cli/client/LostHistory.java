@@ -14,14 +14,22 @@ public final class LostHistory {
     private final SortedSet<String> places = new TreeSet<>();
     private final List<String> files = new ArrayList<>();
 
+    /** Whether the ledger's own checkpoint shows a loss. No trial elsewhere explains that, even if it has seen the same. */
+    private boolean rolledBack;
+
     void add(Path file, Checkpoint.Comparison comparison) {
+        note(file, comparison);
+        rolledBack = true;
+    }
+
+    private void note(Path file, Checkpoint.Comparison comparison) {
         jobs.addAll(comparison.jobs());
         revoked.addAll(comparison.revoked());
         files.add(file.toString());
     }
 
     void addElsewhere(Path file, Checkpoint.Comparison comparison) {
-        add(file, comparison);
+        note(file, comparison);
         places.add(SavedCheckpoints.placeOf(file));
     }
 
@@ -39,7 +47,7 @@ public final class LostHistory {
         }
         return "The ledger lacks obligations, acts or revocations that this account has seen" + where() + ", so "
                 + String.join(", and ", cures) + ". " + wayOut()
-                + (places.isEmpty() ? "" : " Give the commands of a trial an XDG_STATE_HOME of their own.");
+                + (rolledBack ? "" : " Give the commands of a trial an XDG_STATE_HOME of their own.");
     }
 
     public String adviceForBundle() {
@@ -48,11 +56,11 @@ public final class LostHistory {
     }
 
     private String where() {
-        return places.isEmpty() ? "" : " at " + String.join(" and at ", places);
+        return rolledBack ? "" : " at " + String.join(" and at ", places);
     }
 
     private String wayOut() {
-        return "If that cannot be done, " + (places.isEmpty() ? "" : "or those were a trial that deleted nothing, ")
+        return "If that cannot be done, " + (rolledBack ? "" : "or those were a trial that deleted nothing, ")
                 + "delete " + String.join(" and ", files)
                 + " to go on without them. No audit then covers the rows of a lost release.";
     }
