@@ -59,7 +59,9 @@ A rule by a page's ratio of compression missed several of those. So the first bl
 
 ## The trial
 
-Compiling the kernels costs 1.5 CPU seconds, and they save half a second a GB. So the trial starts after 1 GB, and **a cold job that inflates 1 to 4 GB loses up to 1.5 s**.
+Compiling the kernels costs 1.5 CPU seconds, and they save half a second a GB. The trial first started after 1 GB, where a job could not earn it back.
+One of 3.5 million rows, just past that mark, took 20.4, 21.0, 20.4 and 23.0 CPU seconds with the trial, and 18.8, 20.4, 18.2 and 22.5 in turn without it. 0.8.0 took 15.4, 16.4, 18.5 and 17.1, and the rest of that gap is unexplained.
+So it starts after 4 GB. **A cold job that inflates 4 to 7 GB loses up to 1.5 s,** and by the same estimate a longer one gains 1.5 s less than the figures below, which had the earlier start.
 Thresholds a tenth as high cut the cost to 1.0 s, but low thresholds have [made kernels allocate](compiler-flags.md) before. Without 512-bit vectors no trial starts, and libdeflate stays.
 There is no form for AVX2, which has neither permutations nor variable shifts of 16 bits, and scalar lanes had lost already. We did not build one.
 

@@ -18,8 +18,8 @@ final class Inflaters {
         LANES
     }
 
-    /** The lanes save half a CPU second a GB, and compiling them takes one or two. */
-    private static final long BYTES_BEFORE_TRIAL = 1L << 30;
+    /** The lanes save half a CPU second a GB and their trial takes about two, so it starts once waiting has cost as much. */
+    private static final long BYTES_BEFORE_TRIAL = 4L << 30;
 
     /** Of stored bytes. libdeflate is faster on a smaller page. */
     private static final int LEAST_LANES_BYTES = 8 << 10;
