@@ -231,6 +231,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Three new tables, Brotli, and gzip in an archive](other-codecs.md)
 - [Snappy: a decoder in Java against the library from clang](snappy.md)
 - [Inflating in vector lanes without gathers](inflate-in-lanes.md)
+- [What a warm worker gains depends on its processor](warm-worker-by-processor.md)
 - [SHA-256 of 16 files at once: built, and removed](sha-256-in-lanes.md)
 - [Large files without a copy on disk](large-files.md)
 - [Sharing one row group among threads](cutting-row-groups.md)

@@ -98,5 +98,5 @@ With two jobs of ten million files and 150 live shards, it took one round and 13
 - **A pick by keys, or under earlier terms,** reads every file. So does a gate while the other job's plain audit is under way.
 - **`EarlierScans` still keeps its own index** of segments, and `SharedListing` and `OtherJobs` are not replaced. `SumListed` and `SumTenants` remain for the files that the catalog cannot answer.
 - A table's snapshot is planned whole, by one task. The leader loads another job's results to find its segments, outside the budget of `WorkingSets`.
-- The cost of the new sums to a scan's speed was not measured. Each comparison also writes one more object.
+- The new sums cost a scan [0.12%](warm-worker-by-processor.md) where each file has one tenant, and were not measured on mixed files. Each comparison also writes one more object.
 - Only the unchanged case is in the simulated load.
