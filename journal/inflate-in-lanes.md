@@ -60,7 +60,7 @@ A rule by a page's ratio of compression missed several of those. So the first bl
 ## The trial
 
 Compiling the kernels costs 1.5 CPU seconds, and they save half a second a GB. The trial first started after 1 GB, where a job could not earn it back.
-One of 3.5 million rows, just past that mark, took 20.4, 21.0, 20.4 and 23.0 CPU seconds with the trial, and 18.8, 20.4, 18.2 and 22.5 in turn without it. 0.8.0 took 15.4, 16.4, 18.5 and 17.1, and the rest of that gap is unexplained.
+One of 3.5 million rows, just past that mark, took 20.4, 21.0, 20.4 and 23.0 CPU seconds with the trial, and 18.8, 20.4, 18.2 and 22.5 in turn without it. 0.8.0 took 15.4, 16.4, 18.5 and 17.1. A later series showed no gap: 19.8, 19.7 and 19.0 without the trial, against 19.6, 19.6 and 19.4 for 0.8.0.
 So it starts after 4 GB. **A cold job that inflates 4 to 7 GB loses up to 1.5 s,** and by the same estimate a longer one gains 1.5 s less than the figures below, which had the earlier start.
 Thresholds a tenth as high cut the cost to 1.0 s, but low thresholds have [made kernels allocate](compiler-flags.md) before. Without 512-bit vectors no trial starts, and libdeflate stays.
 There is no form for AVX2, which has neither permutations nor variable shifts of 16 bits, and scalar lanes had lost already. We did not build one.
@@ -94,7 +94,7 @@ What is left of a warm job of 23.5 s:
 | 3.3 | 3.0 | 2.5 | 3.1 | 1.9 | 1.4 | 1.4 | 1.4 | 1.3 | 4.2 |
 
 Page buffers are humongous objects in a heap of 1.5 GB, and start many concurrent collections. `-Xms` at the full heap cut the collector and the JVM from 1.5 s to 0.5 in one profile,
-and the job by 2 to 8%. It raised the peak from 1.2 to 1.8 GB, and was not tried on more cores, so it was left out. It is the next thing to try.
+and the job by 2 to 8%. It raised the peak from 1.2 to 1.8 GB, and was not tried on more cores, so it was left out. A quiet machine later [showed only 1%](warm-worker-by-processor.md), and other arrays as the cause.
 
 ## zstd
 
