@@ -263,7 +263,8 @@ public final class ScanCache {
                 .filter(audit -> audit.reread() != null)
                 .map(Run.Audit::id)
                 .toList();
-        return now.doubts() == 0 && rolling.isEmpty() ? id : Json.sha256(id, now.doubts(), rolling);
+        String sinceFinding = now.doubts() == 0 ? id : Json.sha256(id, now.doubts());
+        return rolling.isEmpty() ? sinceFinding : Json.sha256(sinceFinding, rolling);
     }
 
     /**
