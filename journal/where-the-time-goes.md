@@ -151,3 +151,45 @@ bytes of each fingerprint apart from the rest would halve the source's part, whi
 
 It took 740 core-hours, of which the job was 314. Starting took 94, and copying 724 MB to all machines 154. The copy failed on two machines, and starting those late cost over 100 more.
 So look at every machine's answer before waiting, and carry less.
+
+## With faults, to the releases
+
+Scans now make checkpoints, gates store tallies and ask for twins through screens, and requests are hedged. None of that has met a fail-over on real machines.
+**Does the job still end unaided with the exact answer if the leader and a tenth of the workers die halfway, and do its repair and its releases work?** The same 32 workers can say.
+
+**Yes.** `3fb08816` ran once, on other machines of family 25. It lost its leader and three workers after about 220 s, named exactly the 16,237 keys, and took 467 s. Hosts differ, so the 438 s above are no fair baseline.
+It fetched 1.030 times the stored bytes, and made 384,000 rows a CPU second. After the repair, `verify` took 31 s, the 19 certificates 20 s, one `check` 13 s, and the release of 761,408 files 95 s.
+`status` took 43 ms typically, and 171 ms at the slowest 1%. The three dead workers count as waiting for a task.
+
+| Phase | Machines | Tasks | Began | Half | 90% | Last | Tail | A task: typical; slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| List | 31 | 596 | 5.2 | 21.1 | 22.0 | 22.4 | 0.4 | 0.5; 3.2 |
+| Scan | 32 | 6,866 | 7.5 | 357.0 | 360.5 | 363.1 | 2.6 | 13.8; 144.2 |
+| Check keys | 30 | 306 | 152.9 | 368.5 | 372.1 | 373.8 | 1.8 | 27.8; 52.1 |
+| Add up and compare | 28 | 118 | 152.6 | 365.9 | 372.0 | 374.0 | 2.0 | 1.1; 4.0 |
+| Seek twins | 16 | 18 | 374.5 | 408.9 | 415.8 | 417.8 | 2.0 | 5.2; 9.5 |
+| Read again | 29 | 5,302 | 374.5 | 426.7 | 456.9 | 461.8 | 4.9 | 1.1; 29.6 |
+| Join | 13 | 17 | 435.8 | 447.3 | 462.2 | 462.3 | 0.1 | 0.6; 4.9 |
+| List again | 29 | 304 | 418.0 | 463.3 | 463.5 | 463.8 | 0.4 | 0.7; 1.3 |
+
+| Cores, up to the 90% | Worker computes | Input's store | Work store | Network and the rest | Stolen | Disk | Waits for a task | Waits for work store | Waits for input |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| List | 60% | 8% | 6% | 2% | 5% | 0% | 14% | 1% | 5% |
+| Scan | 70% | 11% | 5% | 4% | 4% | 0% | 4% | 0% | 1% |
+| Check keys | 63% | 11% | 6% | 5% | 4% | 0% | 10% | 0% | 1% |
+| Add up and compare | 63% | 11% | 6% | 5% | 4% | 0% | 10% | 0% | 1% |
+| Seek twins | 11% | 4% | 11% | 12% | 8% | 0% | 16% | 33% | 5% |
+| Read again | 6% | 2% | 6% | 7% | 6% | 0% | 47% | 23% | 3% |
+| Join | 1% | 0% | 2% | 2% | 3% | 0% | 87% | 4% | 1% |
+| List again | 1% | 0% | 2% | 2% | 3% | 0% | 80% | 10% | 1% |
+| Whole job | 54% | 9% | 5% | 4% | 4% | 0% | 17% | 4% | 1% |
+
+**The drill-down is now the largest tail.** It took 87 s, although nine in ten of its tasks had ended within about 30. For the rest, nearly every task that was left had one request open to the work store, and the
+machines were idle. A second read fetches its index one piece after another, so one slow store sets its pace, and a copy or a hedge goes to the same store. Amazon may not behave so. The next things to try are to
+fetch several pieces at once, and the smaller index above. The searches for twins also began late, because one screen took so long that only its copy ended it, after 32 s.
+
+## The simulated load
+
+`scripts/control-plane-load --damaged 149 --checks 1` ran once on the same build, on an idle machine. The last verdict came after 240 s, against 238 s in 0.8.0. The 16 checks of keys raised the work store's requests from 2.0 to 2.4 million.
+`status` took 7 ms at the median and 6.9 s at the 99th percentile, against 3 ms and 2.5 s. In an earlier run that day, on a busy machine, every slow answer fell into the leader's first 45 s, and the 99th percentile of each later
+five seconds stayed under 65 ms. So the cost is a cold leader that cannot serve 500 reads a second. Requests for the same status that wait together could share one answer, which was not built.

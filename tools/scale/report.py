@@ -193,7 +193,7 @@ def print_summary(run: Run) -> None:
     print("`status` showed " + ", ".join(f"{phase} from {since:.0f} s" for phase, since in shown) + ".")
     for machine in run.machines:
         rates = [
-            (after["control"] - before["control"]) / (after["at"] - before["at"])
+            max(0, after["control"] - before["control"]) / (after["at"] - before["at"])
             for before, after in pairwise(machine["samples"])
         ]
         if any(rates):
