@@ -21,7 +21,7 @@ import shardproof.format.FileContent;
 import shardproof.format.FileFault;
 import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;
-import shardproof.format.parquet.ParquetReader;
+import shardproof.format.any.AnyReader;
 import shardproof.input.Input;
 import shardproof.input.RowSource;
 import shardproof.input.Split;
@@ -76,7 +76,7 @@ record RowCopy(String side, String file, long row, List<byte[]> values) {
         Set<String> tables = new HashSet<>();
         var omitted = new AtomicLong();
         try (Store stores = Stores.open();
-                var reader = new ParquetReader(job.columns())) {
+                var reader = new AnyReader(job.columns())) {
             Store store = stores.withProfiles(job.profiles());
             Input<?> folders = new FolderInput(layout, store::listing);
             ArchiveTable table = ArchiveTable.of(job, store).orElse(null);

@@ -20,6 +20,7 @@ import shardproof.row.Column;
  * @param holdsLaterRows whether the files may hold rows outside the job's range, which may follow a later schema
  * @param table for a table's data file, how its columns are found, in place of the names
  * @param origin see {@link ShardScheme#originOf}. A file gets that value with those of its path, and a database's table from here.
+ * @param format of the one file that is read, as its split says
  */
 public record ReadOptions(
         SideSettings side,
@@ -29,7 +30,8 @@ public record ReadOptions(
         Look look,
         boolean holdsLaterRows,
         @Nullable TableBinding table,
-        @Nullable Column origin) {
+        @Nullable Column origin,
+        FileFormat format) {
     /** The files hold exactly the job's columns. */
     public static final ReadOptions PLAIN = new ReadOptions(SideSettings.NONE, Set.of(), false);
 
@@ -47,7 +49,7 @@ public record ReadOptions(
     }
 
     public ReadOptions(SideSettings side, Set<String> optional, boolean archive) {
-        this(side, optional, archive, Meanings.TODAY, Look.WHOLE, false, null, null);
+        this(side, optional, archive, Meanings.TODAY, Look.WHOLE, false, null, null, FileFormat.PARQUET);
     }
 
     public ReadOptions(Map<String, String> names, Set<String> uncompared, Set<String> optional, boolean archive) {
@@ -65,30 +67,37 @@ public record ReadOptions(
                 Look.WHOLE,
                 archive && job.range() != null,
                 null,
-                ShardScheme.originOf(job, owner));
+                ShardScheme.originOf(job, owner),
+                FileFormat.PARQUET);
     }
 
     public ReadOptions with(Meanings other) {
-        return new ReadOptions(side, optional, archive, other, look, holdsLaterRows, table, origin);
+        return new ReadOptions(side, optional, archive, other, look, holdsLaterRows, table, origin, format);
     }
 
     /** For a reader with other columns than the job's. */
     public ReadOptions withColumns(SideSettings settings, Set<String> mayLack) {
-        return new ReadOptions(settings, mayLack, archive, meanings, look, holdsLaterRows, table, origin);
+        return new ReadOptions(settings, mayLack, archive, meanings, look, holdsLaterRows, table, origin, format);
+    }
+
+    public ReadOptions in(FileFormat other) {
+        return new ReadOptions(side, optional, archive, meanings, look, holdsLaterRows, table, origin, other);
     }
 
     public ReadOptions inTable(TableBinding binding) {
-        return new ReadOptions(side, optional, archive, meanings, look, holdsLaterRows, binding, origin);
+        return new ReadOptions(side, optional, archive, meanings, look, holdsLaterRows, binding, origin, format);
     }
 
     /** For a look at only some of the job's columns. */
     public ReadOptions ignoringOthers() {
-        return new ReadOptions(side, optional, archive, meanings, Look.SOME_COLUMNS, holdsLaterRows, table, origin);
+        return new ReadOptions(
+                side, optional, archive, meanings, Look.SOME_COLUMNS, holdsLaterRows, table, origin, format);
     }
 
     /** For a look at an archive's columns in their own types, to hold them to what its table claims. */
     public ReadOptions forClaims(Look other) {
-        return new ReadOptions(side.ofEngines(), Set.of(), true, Meanings.TODAY, other, false, null, null);
+        return new ReadOptions(
+                side.ofEngines(), Set.of(), true, Meanings.TODAY, other, false, null, null, FileFormat.PARQUET);
     }
 
     /** Whether the files may hold any further columns, which are left unread. */

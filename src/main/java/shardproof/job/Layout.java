@@ -160,7 +160,7 @@ public final class Layout {
                         .folderOf(shard, width);
     }
 
-    Job job() {
+    public Job job() {
         return job;
     }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.format.FileFault;
 import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;
-import shardproof.format.parquet.ParquetReader;
+import shardproof.format.any.AnyReader;
 import shardproof.input.RowSource;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
@@ -76,7 +76,7 @@ public final class Eraser implements AutoCloseable {
         for (int index = 0; index < all.size(); index++) {
             selectors.add(new RowSelector(all.get(index), given.get(index).list, indexes.get(index), columns, side));
         }
-        reader = new ParquetReader(columns);
+        reader = new AnyReader(columns);
     }
 
     /** The hashed columns, and then those that only the selectors need. */

@@ -9,7 +9,7 @@ import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;
-import shardproof.format.parquet.ParquetReader;
+import shardproof.format.any.AnyReader;
 import shardproof.input.RowSource;
 import shardproof.job.Job;
 import shardproof.row.Column;
@@ -46,7 +46,7 @@ final class RangeProbe {
             throws FileFault {
         boolean[] outside = new boolean[BATCH_ROWS];
         long[] excused = {0};
-        try (RowReader reader = new ParquetReader(columns)) {
+        try (RowReader reader = new AnyReader(columns)) {
             RowReader.Result read = source.read(reader, options.ignoringOthers(), groups, null, batch -> {
                 boolean nullKey = false;
                 for (int column = firstKey; column < columns.size(); column++) {

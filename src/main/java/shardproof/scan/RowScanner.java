@@ -19,12 +19,13 @@ import shardproof.common.Code;
 import shardproof.format.ColumnValues;
 import shardproof.format.FileContent;
 import shardproof.format.FileFault;
+import shardproof.format.FileFormat;
 import shardproof.format.Flaw;
 import shardproof.format.Meanings;
 import shardproof.format.Misreading;
 import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;
-import shardproof.format.parquet.ParquetReader;
+import shardproof.format.any.AnyReader;
 import shardproof.input.RowSource;
 import shardproof.input.folder.FileRows;
 import shardproof.job.Assumption;
@@ -162,7 +163,7 @@ public final class RowScanner implements AutoCloseable {
         names = Column.names(columns);
         keyColumns = job.key().stream().mapToInt(names::indexOf).toArray();
         shardColumn = names.indexOf(job.shardColumn());
-        reader = new ParquetReader(columns, shardColumn);
+        reader = new AnyReader(columns, shardColumn);
         Secrets secrets = new Secrets(hashKey);
         hash = new RowHash(secrets, names, slots);
         for (int index = 0; index < columns.size(); index++) {
@@ -196,7 +197,7 @@ public final class RowScanner implements AutoCloseable {
         given = options;
     }
 
-    /** Scans a file in a folder. */
+    /** Scans a Parquet file in a folder. */
     public Result scan(
             FileContent file,
             FileRole.Data role,
@@ -204,7 +205,7 @@ public final class RowScanner implements AutoCloseable {
             @Nullable RowFilter filter,
             Consumer<RowBatch> sink)
             throws FileFault {
-        return scan(new FileRows(role, () -> file), role, groups, filter, sink);
+        return scan(new FileRows(role, FileFormat.PARQUET, () -> file), role, groups, filter, sink);
     }
 
     /**

@@ -12,10 +12,11 @@ import shardproof.common.Code;
 import shardproof.format.FileContent;
 import shardproof.format.FileDescription;
 import shardproof.format.FileFault;
+import shardproof.format.FileFormat;
 import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;
 import shardproof.format.TableField;
-import shardproof.format.parquet.ParquetReader;
+import shardproof.format.any.AnyReader;
 import shardproof.input.RowSource;
 import shardproof.input.folder.FileRows;
 import shardproof.job.FileRole;
@@ -50,8 +51,8 @@ record Excerpt(String path, Map<String, ColumnSample> columns, int rows) {
         Map<String, ColumnSample> samples = new LinkedHashMap<>();
         List<ColumnSample> inOrder = new ArrayList<>();
         Set<String> untyped = new HashSet<>();
-        for (FileDescription.FileColumn column :
-                ParquetReader.describe(item.content()).columns()) {
+        for (FileDescription.FileColumn column : AnyReader.describe(FileFormat.PARQUET, FileContent.of(item.content()))
+                .columns()) {
             Column declared = Objects.requireNonNullElse(column.column(), new Column(column.name(), ColumnType.BYTES));
             var sample = new ColumnSample(declared, column.storedAs(), new ArrayList<>());
             samples.put(column.name(), sample);
@@ -61,8 +62,10 @@ record Excerpt(String path, Map<String, ColumnSample> columns, int rows) {
                 inOrder.add(sample);
             }
         }
-        var rows =
-                new FileRows(new FileRole.Data(FileRole.NO_SHARD, -1, Map.of()), () -> FileContent.of(item.content()));
+        var rows = new FileRows(
+                new FileRole.Data(FileRole.NO_SHARD, -1, Map.of()),
+                FileFormat.PARQUET,
+                () -> FileContent.of(item.content()));
         return new Excerpt(
                 item.file().path(), samples, fill(inOrder, rows, new ReadOptions(Map.of(), untyped, Set.of(), false)));
     }
@@ -88,7 +91,7 @@ record Excerpt(String path, Map<String, ColumnSample> columns, int rows) {
         }
         int limit = Math.min(MAX_ROWS, MAX_VALUES / samples.size());
         try (RowReader reader =
-                new ParquetReader(samples.stream().map(ColumnSample::declared).toList())) {
+                new AnyReader(samples.stream().map(ColumnSample::declared).toList())) {
             rows.read(reader, options, RowReader.RowGroups.ALL, null, reader.rowByRow(values -> {
                 if (samples.getFirst().texts().size() == limit) {
                     throw new Enough();

@@ -15,7 +15,7 @@ import shardproof.common.Parallel;
 import shardproof.format.FileFault;
 import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;
-import shardproof.format.parquet.ParquetReader;
+import shardproof.format.any.AnyReader;
 import shardproof.input.InputException;
 import shardproof.input.RangedContent;
 import shardproof.input.RowSource;
@@ -25,6 +25,7 @@ import shardproof.input.database.ReadLimits;
 import shardproof.input.database.RowSelection;
 import shardproof.input.database.SliceRows;
 import shardproof.input.folder.FileRows;
+import shardproof.input.folder.FolderInput;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Layout;
@@ -108,7 +109,10 @@ public final class SourceTenants {
             throw new InputException(faulty.code(), faulty.refusal(file.path()).reason());
         }
         if (role instanceof FileRole.Data data) {
-            read(file.path(), data.owner(), new FileRows(data, () -> new RangedContent(store, file)));
+            read(
+                    file.path(),
+                    data.owner(),
+                    new FileRows(data, FolderInput.formatOf(layout, file), () -> new RangedContent(store, file)));
         }
         return file;
     }
@@ -129,7 +133,7 @@ public final class SourceTenants {
     }
 
     private void read(String path, int shard, RowSource rows) throws InputException {
-        try (RowReader reader = new ParquetReader(job.columns())) {
+        try (RowReader reader = new AnyReader(job.columns())) {
             rows.read(reader, ReadOptions.of(job, shard), RowReader.RowGroups.ALL, new Collector(shard), _ -> {});
         } catch (FileFault fault) {
             throw new InputException(fault.code(), path + ": " + fault.getMessage());

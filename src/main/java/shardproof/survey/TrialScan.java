@@ -19,9 +19,10 @@ import shardproof.format.FileDescription.FileColumn;
 import shardproof.format.FileFault;
 import shardproof.format.Flaw;
 import shardproof.format.RowReader;
-import shardproof.format.parquet.ParquetReader;
+import shardproof.format.any.AnyReader;
 import shardproof.input.RowSource;
 import shardproof.input.folder.FileRows;
+import shardproof.input.folder.FolderInput;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Layout;
@@ -63,7 +64,9 @@ final class TrialScan {
                 layout,
                 rule,
                 item -> new FileRows(
-                        (FileRole.Data) layout.classify(item.file()), () -> FileContent.of(item.content())));
+                        (FileRole.Data) layout.classify(item.file()),
+                        FolderInput.formatOf(layout, item.file()),
+                        () -> FileContent.of(item.content())));
     }
 
     private TrialScan(Job job, Layout layout, ShardRule rule, Function<Sample.Item, RowSource> rows) {
@@ -167,7 +170,9 @@ final class TrialScan {
             if (role.emptySegment()) {
                 throw new FileFault(Code.READ_BACK, "has an empty name in its path, which query engines cannot open");
             }
-            List<FileColumn> columns = ParquetReader.describe(item.content()).columns();
+            List<FileColumn> columns = AnyReader.describe(
+                            FolderInput.formatOf(layout, item.file()), FileContent.of(item.content()))
+                    .columns();
             return new Outcome(
                     item,
                     result.rows() - result.outsideRows() - result.unmappedRows(),

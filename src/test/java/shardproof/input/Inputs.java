@@ -26,7 +26,7 @@ import shardproof.format.Misreading;
 import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;
 import shardproof.format.Tables;
-import shardproof.format.parquet.ParquetReader;
+import shardproof.format.any.AnyReader;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.QueryEngine;
@@ -171,7 +171,7 @@ public record Inputs(Job job, Store store) {
             RowReader.RowChoice choice,
             List<String> rows)
             throws FileFault {
-        try (RowReader reader = new ParquetReader(job.columns())) {
+        try (RowReader reader = new AnyReader(job.columns())) {
             return source.read(reader, ReadOptions.of(job, role.owner()), groups, choice, batch -> {
                 for (int row = 0; row < batch.size(); row++) {
                     StringJoiner line = new StringJoiner("|");

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.format.FileContent;
 import shardproof.format.FileFault;
+import shardproof.format.FileFormat;
 import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;
 import shardproof.format.TestFile;
@@ -121,7 +122,9 @@ class EraserTest {
 
     private static Count count(Selection selection) throws FileFault {
         var rows = new FileRows(
-                new FileRole.Data(FileRole.ARCHIVE, -1, Map.of()), () -> FileContent.of(TestFile.segment(file)));
+                new FileRole.Data(FileRole.ARCHIVE, -1, Map.of()),
+                FileFormat.PARQUET,
+                () -> FileContent.of(TestFile.segment(file)));
         Set<Integer> groups = new HashSet<>();
         RowSource watched = (reader, options, all, choice, sink) ->
                 rows.read(reader, options, all, new Watched(choice, groups), sink);

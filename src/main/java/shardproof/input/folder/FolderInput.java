@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import shardproof.format.FileContent;
+import shardproof.format.FileFormat;
 import shardproof.input.Input;
 import shardproof.input.RowSource;
 import shardproof.input.Snapshot;
@@ -12,6 +13,7 @@ import shardproof.job.FileRole;
 import shardproof.job.Layout;
 import shardproof.store.Listing;
 import shardproof.store.PathRange;
+import shardproof.store.StoredFile;
 
 /**
  * The folders of a job. Each listed file is a split, in the store's order. Nothing pins a folder, so only listing it again
@@ -40,6 +42,11 @@ public record FolderInput(Layout layout, Supplier<Listing> listing) implements I
 
     @Override
     public RowSource open(Split split, FileRole.Data role, Supplier<FileContent> content) {
-        return new FileRows(role, content);
+        return new FileRows(role, formatOf(layout, split.file()), content);
+    }
+
+    /** By the job that lists the file, even if it is read under the terms of a release whose files had another format. */
+    public static FileFormat formatOf(Layout layout, StoredFile file) {
+        return FileFormat.of(layout.job().settingsOf(layout.ownerOf(file)), file.path());
     }
 }

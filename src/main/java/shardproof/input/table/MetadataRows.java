@@ -16,7 +16,7 @@ import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;
 import shardproof.format.TableBinding;
 import shardproof.format.TableField;
-import shardproof.format.parquet.ParquetReader;
+import shardproof.format.any.AnyReader;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.row.ColumnVector;
@@ -74,7 +74,7 @@ public final class MetadataRows {
                 }
             }
         };
-        try (RowReader reader = new ParquetReader(columns)) {
+        try (RowReader reader = new AnyReader(columns)) {
             return reader.read(content, ReadOptions.PLAIN.inTable(binding), PathValues.NONE, groups, rows)
                     .rows();
         } catch (UncheckedIOException e) {

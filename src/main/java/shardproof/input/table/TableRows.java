@@ -26,7 +26,7 @@ import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;
 import shardproof.format.TableBinding;
 import shardproof.format.TableField;
-import shardproof.format.parquet.ParquetReader;
+import shardproof.format.any.AnyReader;
 import shardproof.input.RowSource;
 import shardproof.job.QueryEngine;
 import shardproof.row.Column;
@@ -120,7 +120,7 @@ final class TableRows implements RowSource {
             RowReader.RowGroups groups,
             Set<Flaw> warnings)
             throws FileFault {
-        try (RowReader reader = new ParquetReader(columns)) {
+        try (RowReader reader = new AnyReader(columns)) {
             RowReader.BatchSink everyColumn = batch -> {
                 for (int column = 0; column < columns.size(); column++) {
                     batch.takeValues(column);

@@ -15,7 +15,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import shardproof.format.FileDescription;
 import shardproof.format.FileFault;
-import shardproof.format.parquet.ParquetReader;
+import shardproof.format.FileFormat;
+import shardproof.format.any.AnyReader;
 import shardproof.input.RangedContent;
 import shardproof.job.ExportedTables;
 import shardproof.job.SideSettings;
@@ -137,7 +138,8 @@ record SourceInspection(TaskContext context, Manifests manifests) {
     /** Those of the job's columns that a file's footer has. */
     private Set<String> columnsOf(StoredFile file, SideSettings side) throws FileFault {
         List<String> stored = Lists.transform(
-                ParquetReader.describe(new RangedContent(context.store, file)).columns(),
+                AnyReader.describe(FileFormat.of(side, file.path()), new RangedContent(context.store, file))
+                        .columns(),
                 FileDescription.FileColumn::name);
         return Column.names(context.job.columns()).stream()
                 .filter(column -> !Collections.disjoint(side.namesInFiles(column), stored))

@@ -11,6 +11,7 @@ import java.util.List;
 import shardproof.common.Sha256;
 import shardproof.format.FileContent;
 import shardproof.format.FileFault;
+import shardproof.format.FileFormat;
 import shardproof.format.RowReader;
 import shardproof.input.Inputs;
 import shardproof.input.RowSource;
@@ -42,7 +43,7 @@ public final class ScanBenchmark {
                     MemorySegment bytes = MemorySegment.ofArray(
                             Files.readAllBytes(Path.of(split.file().path())));
                     List<RowSource> ways = List.of(
-                            new FileRows(role, () -> FileContent.of(bytes)),
+                            new FileRows(role, FileFormat.PARQUET, () -> FileContent.of(bytes)),
                             table.open(split, role, () -> FileContent.of(bytes)));
                     for (int way = 0; way < ways.size(); way++) {
                         long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
