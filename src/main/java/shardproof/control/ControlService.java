@@ -6,6 +6,8 @@ import java.time.InstantSource;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +17,7 @@ import shardproof.api.Request;
 import shardproof.api.Service;
 import shardproof.control.runtime.Environment;
 import shardproof.control.runtime.Followers;
+import shardproof.control.runtime.Procedures;
 import shardproof.ledger.Ledger;
 import shardproof.log.Log;
 import shardproof.log.NotLeaderException;
@@ -25,8 +28,22 @@ public final class ControlService implements Service, AutoCloseable {
     private static final long TICK_MILLIS = 1000 / Environment.TICKS_PER_SECOND;
     private static final int STORE_THREADS = 32;
 
-    private final ScheduledThreadPoolExecutor loop = new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().daemon().name("coordinator").factory(), new ThreadPoolExecutor.DiscardPolicy());
+    /** A virtual thread would wait for a carrier behind the readers, and the loop with it. */
+    private final ExecutorService stacks = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("procedure").factory());
+
+    private final Procedures procedures = new Procedures(stacks);
+    private final ScheduledThreadPoolExecutor loop =
+            new ScheduledThreadPoolExecutor(
+                    1,
+                    Thread.ofPlatform().daemon().name("coordinator").factory(),
+                    new ThreadPoolExecutor.DiscardPolicy()) {
+                @Override
+                protected void terminated() {
+                    procedures.abandon();
+                    stacks.shutdown();
+                }
+            };
     private final Set<CompletableFuture<?>> unanswered = ConcurrentHashMap.newKeySet();
     private final Coordinator coordinator;
 
@@ -45,6 +62,7 @@ public final class ControlService implements Service, AutoCloseable {
             Followers followers) {
         Environment environment = new Environment(
                 loop,
+                procedures,
                 Thread::startVirtualThread,
                 STORE_THREADS,
                 InstantSource.system(),

@@ -94,7 +94,7 @@ final class JobDriver {
         Verification started = new Verification(
                 session, detector, runs, session.precedence.ticket(), new RunCustody(session, detector, runs.values()));
         verification = started;
-        room.during(() -> started.run(repeats < MAX_REPEATS))
+        room.during(() -> session.environment.procedures().run(() -> started.run(repeats < MAX_REPEATS)))
                 .exceptionallyCompose(failure -> abandon(runs.lastKey(), failure))
                 .thenRun(() -> {
                     verification = null;

@@ -20,6 +20,7 @@ import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.control.runtime.Environment;
 import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.Procedures;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
 import shardproof.log.Log;
@@ -58,6 +59,7 @@ final class RandomOperatorService implements Api, AutoCloseable {
     private long ticks;
     private long polls;
     private long tasks;
+    private Procedures procedures;
 
     RandomOperatorService(SimulationStore store, String workFolder) {
         this(store, workFolder, workFolder.hashCode());
@@ -179,6 +181,7 @@ final class RandomOperatorService implements Api, AutoCloseable {
 
     /** Replaces the ledger. {@code recover} is the option that a control node needs to start from an old backup. */
     void start(byte[] backup, boolean recover) {
+        procedures.abandon();
         steps.clear();
         heldBack.clear();
         pausedJob = null;
@@ -207,6 +210,7 @@ final class RandomOperatorService implements Api, AutoCloseable {
                 store,
                 workFolder,
                 0);
+        procedures = environment.procedures();
         Log log = new Log() {
             @Override
             public CompletableFuture<byte[]> append(byte[] entry) {

@@ -4,14 +4,19 @@ import static shardproof.control.SimulationWorkStore.EVIDENCE;
 import static shardproof.control.SimulationWorkStore.SCRATCH;
 import static shardproof.control.SimulationWorkStore.WORK;
 
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.ledger.Command;
@@ -163,22 +168,36 @@ final class Simulation {
     /** Throws an {@link AssertionError} that names the first invariant to break. */
     static Outcome run(long seed, Bug bug, Consumer<String> listener) {
         Simulation simulation = new Simulation(seed, bug, listener);
-        try {
-            return simulation.run();
-        } finally {
-            simulation.workers.forEach(SimulationWorker::kill);
-        }
+        return simulation.play(simulation::run);
     }
 
     /** Goes on past every other violation, and leaves out the calm, in which a planted bug may let no run end. */
     static Outcome runFaultsEnforcing(String invariant, long seed, Bug bug) {
         Simulation simulation = new Simulation(seed, bug, line -> {});
         simulation.events.enforced = invariant::equals;
-        try {
+        return simulation.play(() -> {
             simulation.runFaults();
             return new Outcome(simulation.events.trace(), simulation.events.counts);
-        } finally {
-            simulation.workers.forEach(SimulationWorker::kill);
+        });
+    }
+
+    /** A virtual thread hands over to the leader's procedures without waiting for the operating system. */
+    private Outcome play(Supplier<Outcome> steps) {
+        Supplier<Outcome> whole = () -> {
+            try {
+                return steps.get();
+            } finally {
+                workers.forEach(SimulationWorker::kill);
+                controls.end();
+            }
+        };
+        var played = new FutureTask<>(whole::get);
+        Thread.startVirtualThread(played);
+        try {
+            return Uninterruptibles.getUninterruptibly(played);
+        } catch (ExecutionException e) {
+            Throwables.throwIfUnchecked(e.getCause());
+            throw new IllegalStateException(e);
         }
     }
 

@@ -13,6 +13,7 @@ import shardproof.api.UnavailableException;
 import shardproof.common.BadInputException;
 import shardproof.control.runtime.Environment;
 import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.Procedures;
 import shardproof.log.NotLeaderException;
 import shardproof.task.Assignment;
 
@@ -32,6 +33,8 @@ final class SimulationControls {
     private final SimulationStore store;
     private final Consumer<Assignment> assigned;
     private final List<Node> nodes = new ArrayList<>();
+
+    private final List<Procedures> procedures = new ArrayList<>();
 
     private record Node(SimulationEvents.Actor actor, SimulationLog.Spell spell, Coordinator coordinator) {}
 
@@ -68,7 +71,13 @@ final class SimulationControls {
                 events.oneIn(3) ? 30 : 0);
         Node node = new Node(actor, spell, new Coordinator(environment, spell.ledger, spell, true));
         nodes.add(node);
+        procedures.add(environment.procedures());
         tick(node, loop);
+    }
+
+    /** Frees the threads of all leaders, once the seed has ended. */
+    void end() {
+        procedures.forEach(Procedures::abandon);
     }
 
     void pauseLeader(long millis) {

@@ -14,6 +14,7 @@ import shardproof.workstore.EvidenceStore;
  * All that a {@code Coordinator} takes from outside, so that a simulation can stand in for it.
  *
  * @param loop runs one thing at a time; all decisions are made on it
+ * @param procedures runs straight-line code as a part of the loop
  * @param readers runs what may block or must not wait for the loop
  * @param storeThreads the most threads that one step of the readers may start for its requests
  * @param random makes keys
@@ -22,6 +23,7 @@ import shardproof.workstore.EvidenceStore;
  */
 public record Environment(
         Executor loop,
+        Procedures procedures,
         Executor readers,
         int storeThreads,
         InstantSource clock,
@@ -46,7 +48,18 @@ public record Environment(
             Store store,
             String workFolder,
             long relistTicks) {
-        this(loop, readers, 1, clock, random, store, workFolder, relistTicks, false, Followers.NONE);
+        this(
+                loop,
+                new Procedures(Thread::startVirtualThread),
+                readers,
+                1,
+                clock,
+                random,
+                store,
+                workFolder,
+                relistTicks,
+                false,
+                Followers.NONE);
     }
 
     /**

@@ -19,6 +19,10 @@ public final class TaskFailedException extends RuntimeException {
         this.trouble = trouble;
     }
 
+    public Result.Trouble trouble() {
+        return trouble;
+    }
+
     /** For a fault that was found in the input. */
     public static TaskFailedException finding(Refusal refusal) {
         return new TaskFailedException(Result.Refused.finding(refusal));

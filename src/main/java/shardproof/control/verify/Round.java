@@ -1,5 +1,8 @@
 package shardproof.control.verify;
 
+import static shardproof.control.runtime.Procedures.await;
+import static shardproof.control.runtime.Procedures.awaitEnd;
+
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,6 +24,7 @@ import shardproof.control.listing.LiveArchive;
 import shardproof.control.listing.OtherJobs;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.JobLog;
+import shardproof.control.runtime.Procedures;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.ListingSnapshot;
@@ -28,6 +32,7 @@ import shardproof.control.scans.Meter;
 import shardproof.control.scans.ScanStage;
 import shardproof.control.tasks.ManifestInspector;
 import shardproof.control.tasks.Session;
+import shardproof.ledger.Outcome;
 import shardproof.ledger.VerdictCommand;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Verdict;
@@ -107,16 +112,18 @@ final class Round {
     }
 
     /** Brings the shards to their verdicts, and then shows the archive to the audits, if there are any. */
-    CompletableFuture<Void> run(List<Integer> shards, long listingTicks, boolean needsArchive) {
+    void run(List<Integer> shards, long listingTicks, boolean needsArchive) {
         scope = Set.copyOf(shards);
-        return verify(shards, listingTicks, needsArchive)
-                .thenCompose(done -> recordReadings())
-                .thenCompose(done -> hooks.audit())
-                .thenCompose(done -> session.disputes.forgetResults());
+        if (!shards.isEmpty() || needsArchive) {
+            verify(shards, listingTicks, needsArchive);
+        }
+        recordReadings();
+        hooks.audit();
+        await(session.disputes.forgetResults());
     }
 
     /** Comes after the verdicts, because a verdict is judged again only for as long as its release counts as unread. */
-    private CompletableFuture<Void> recordReadings() {
+    private void recordReadings() {
         List<VerdictCommand.ReadRelease> passed = new ArrayList<>();
         for (int shard : settled()) {
             ShardState then = listing.state().shard(shard);
@@ -129,55 +136,52 @@ final class Round {
                 passed.add(new VerdictCommand.ReadRelease(shard, then.generation(), reading));
             }
         }
-        return session.commit(passed, part -> new VerdictCommand.ReadReleases(session.job.name(), part));
+        await(session.commit(passed, part -> new VerdictCommand.ReadReleases(session.job.name(), part)));
     }
 
-    private CompletableFuture<Void> verify(List<Integer> shards, long listingTicks, boolean needsArchive) {
-        if (shards.isEmpty() && !needsArchive) {
-            return Futures.done();
-        }
+    private void verify(List<Integer> shards, long listingTicks, boolean needsArchive) {
         phase("comparing", shards.size());
         Map<Integer, CompletableFuture<ShardComparison>> opened = new TreeMap<>();
         shards.forEach(shard -> opened.put(shard, stage.open(shard)));
         List<Integer> judged = shards.stream().filter(this::isJudged).toList();
-        return ended(needsArchive ? List.of(stage.archive()) : List.of())
-                .thenCompose(read -> ended(opened.values()))
-                .thenCompose(compared -> hooks.separateLaterRows(opened, judged))
-                .thenCompose(compared -> {
-                    hooks.proveOwedRows(opened, judged);
-                    return ended(opened.values());
-                })
-                .thenCompose(compared -> OtherJobs.crossCheck(session))
-                .thenCompose(checked -> {
-                    CompletableFuture<ScanStage.Archive> archive = stage.archiveIfRead();
-                    return archive == null ? Futures.done() : review.archive(archive);
-                })
-                .thenCompose(reviewed -> {
-                    opened.keySet().removeAll(review.voided());
-                    CompletableFuture<ScanStage.Archive> archive = stage.archiveIfRead();
-                    return session.job.live() && archive != null && archive.isCompletedExceptionally()
-                            ? stopLive(opened.keySet(), Review.liveFault(archive))
-                            : decide(opened, listingTicks);
-                });
+        if (needsArchive) {
+            awaitEnd(stage.archive());
+        }
+        awaitEnds(opened.values());
+        hooks.separateLaterRows(opened, judged);
+        hooks.proveOwedRows(opened, judged);
+        awaitEnds(opened.values());
+        await(OtherJobs.crossCheck(session));
+
+        CompletableFuture<ScanStage.Archive> archive = stage.archiveIfRead();
+        if (archive != null) {
+            await(review.archive(archive));
+        }
+        opened.keySet().removeAll(review.voided());
+        if (session.job.live() && archive != null && archive.isCompletedExceptionally()) {
+            stopLive(opened.keySet(), Review.liveFault(archive));
+        } else {
+            decide(opened, listingTicks);
+        }
     }
 
-    private static CompletableFuture<?> ended(Collection<? extends CompletableFuture<?>> steps) {
-        return Futures.each(steps, step -> step.handle((value, failure) -> true));
+    private static void awaitEnds(Collection<? extends CompletableFuture<?>> steps) {
+        awaitEnd(CompletableFuture.allOf(steps.toArray(CompletableFuture[]::new)));
     }
 
     /** A faulty file of a live archive voids no verdict: the next listing records that it stops them all. */
-    private CompletableFuture<Void> stopLive(Set<Integer> shards, @Nullable Refusal fault) {
+    private void stopLive(Set<Integer> shards, @Nullable Refusal fault) {
         if (fault == null) {
-            return Futures.done();
+            return;
         }
         List<Decision> refusals = shards.stream()
                 .map(shard ->
                         Decision.refused(shard, listing.state().shard(shard).generation(), fault))
                 .toList();
-        return commit(List.of(CompletableFuture.completedFuture(refusals)));
+        commit(List.of(CompletableFuture.completedFuture(refusals)));
     }
 
-    private CompletableFuture<Void> decide(Map<Integer, CompletableFuture<ShardComparison>> opened, long listingTicks) {
+    private void decide(Map<Integer, CompletableFuture<ShardComparison>> opened, long listingTicks) {
         List<ShardComparison> damaged = opened.values().stream()
                 .filter(compared -> !compared.isCompletedExceptionally())
                 .map(CompletableFuture::join)
@@ -195,10 +199,13 @@ final class Round {
 
         // Clean shards wait for the drill-down of others only as long as the listing that this could save.
         CompletableFuture<?> allDrilled = Futures.each(slow, each -> each);
-        return CompletableFuture.anyOf(allDrilled, session.alarms.after(listingTicks + 1))
-                .thenCompose(either -> allDrilled.isDone()
-                        ? commit(Stream.concat(quick.stream(), slow.stream()).toList())
-                        : CompletableFuture.allOf(commit(quick), commit(slow)));
+        await(CompletableFuture.anyOf(allDrilled, session.alarms.after(listingTicks + 1)));
+        if (allDrilled.isDone()) {
+            commit(Stream.concat(quick.stream(), slow.stream()).toList());
+        } else {
+            Procedures procedures = session.environment.procedures();
+            await(CompletableFuture.allOf(procedures.run(() -> commit(quick)), procedures.run(() -> commit(slow))));
+        }
     }
 
     /** A verdict of today's reader that stands is not made again. */
@@ -273,16 +280,19 @@ final class Round {
     }
 
     /** Lists again, and only then commits: the ledger drops each decision whose generation that listing has ended. */
-    private CompletableFuture<Void> commit(List<CompletableFuture<List<Decision>>> pending) {
+    private void commit(List<CompletableFuture<List<Decision>>> pending) {
         if (pending.isEmpty()) {
-            return Futures.done();
+            return;
         }
-        return Futures.each(pending, each -> each)
-                .thenCompose(byShard -> decisions.guardMisplaced(
-                        byShard.stream().flatMap(List::stream).toList(), session.environment.stamp(caller)))
-                .thenCompose(all -> areOutages(all) ? CompletableFuture.completedFuture(all) : stillTrue(all))
-                .thenCompose(
-                        all -> pin(all).thenCompose(pinned -> Futures.inTurn(Decisions.entries(all), this::record)));
+        List<Decision> made = await(Futures.each(pending, each -> each)).stream()
+                .flatMap(List::stream)
+                .toList();
+        List<Decision> guarded = await(decisions.guardMisplaced(made, session.environment.stamp(caller)));
+        List<Decision> current = areOutages(guarded) ? guarded : stillTrue(guarded);
+        await(pin(current));
+        for (List<Decision> entry : Decisions.entries(current)) {
+            record(entry);
+        }
     }
 
     /** Such refusals say nothing of any file, and a further listing would only wait for the same store again. */
@@ -292,15 +302,15 @@ final class Round {
                         .allMatch(each -> each.verdict() == Verdict.REFUSED && each.code() == Code.STORE_UNAVAILABLE);
     }
 
-    private CompletableFuture<List<Decision>> stillTrue(List<Decision> all) {
-        return surveyTables(all)
-                .thenCompose(surveyed -> detector.listAndRecord(
-                        List.of(), new ChangeDetector.Scope(listing.sourcesListed(), true, scope), caller))
-                .thenApply(again -> all.stream()
-                        .filter(decision -> citesCurrentFiles(decision) && !isNewlyRefused(decision, again))
-                        .filter(decision -> listing.isInLedger(decision.shard()))
-                        .filter(decision -> !unreadTables.containsKey(decision.shard()))
-                        .toList());
+    private List<Decision> stillTrue(List<Decision> all) {
+        await(surveyTables(all));
+        ListingSnapshot again = await(detector.listAndRecord(
+                List.of(), new ChangeDetector.Scope(listing.sourcesListed(), true, scope), caller));
+        return all.stream()
+                .filter(decision -> citesCurrentFiles(decision) && !isNewlyRefused(decision, again))
+                .filter(decision -> listing.isInLedger(decision.shard()))
+                .filter(decision -> !unreadTables.containsKey(decision.shard()))
+                .toList();
     }
 
     /** An audit, which gives verdicts only to released shards, reads no source. */
@@ -322,22 +332,22 @@ final class Round {
     }
 
     /** A decision that the ledger drops settles nothing, unless it has the same one already. */
-    private CompletableFuture<Void> record(List<Decision> entry) {
+    private void record(List<Decision> entry) {
         entry.stream()
                 .filter(decision -> decision.offences() != null)
                 .forEach(decision -> listed.add(decision.shard()));
-        return session.attempt(new VerdictCommand.Decide(
-                        session.job.name(),
-                        entry,
-                        session.environment.stamp(caller),
-                        null,
-                        obligations,
-                        hooks.proofsOf(entry)))
-                .thenAccept(outcome -> entry.stream()
-                        .filter(decision -> outcome.shards().contains(decision.shard())
-                                || decision.equals(
-                                        session.state().shard(decision.shard()).decision()))
-                        .forEach(decision -> decided.add(decision.shard())));
+        Outcome outcome = await(session.attempt(new VerdictCommand.Decide(
+                session.job.name(),
+                entry,
+                session.environment.stamp(caller),
+                null,
+                obligations,
+                hooks.proofsOf(entry))));
+        entry.stream()
+                .filter(decision -> outcome.shards().contains(decision.shard())
+                        || decision.equals(
+                                session.state().shard(decision.shard()).decision()))
+                .forEach(decision -> decided.add(decision.shard()));
     }
 
     /** A marker of an unfinished export or of a table format may lie outside every digest, and then ends no generation. */

@@ -13,8 +13,7 @@ import shardproof.rules.custody.Proofs;
 /** The points at which one round calls custody, in the order of the calls. */
 public interface RoundHooks {
     /** Replaces the comparison of each judged shard that has released rows by one of its later rows. */
-    CompletableFuture<?> separateLaterRows(
-            Map<Integer, CompletableFuture<ShardComparison>> compared, List<Integer> judged);
+    void separateLaterRows(Map<Integer, CompletableFuture<ShardComparison>> compared, List<Integer> judged);
 
     /** Adds to each judged shard's comparison whether the archive holds the rows that it owes. */
     void proveOwedRows(Map<Integer, CompletableFuture<ShardComparison>> compared, List<Integer> judged);
@@ -35,5 +34,5 @@ public interface RoundHooks {
     Map<Integer, Proofs> proofsOf(List<Decision> decisions);
 
     /** Shows the archive to the audits, if there are any. */
-    CompletableFuture<Void> audit();
+    void audit();
 }

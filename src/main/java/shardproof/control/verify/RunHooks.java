@@ -32,17 +32,16 @@ public interface RunHooks {
     RoundHooks round(ScanStage sides, CompareStage stage);
 
     /** Voids lists of keys whose advice is no longer safe, and says whether one of these shards needs another round. */
-    CompletableFuture<Boolean> reviewLists(List<Integer> shards, boolean afresh);
+    boolean reviewLists(List<Integer> shards, boolean afresh);
 
-    CompletableFuture<Reply.Checked> release(List<Request.Claim> claims, String callers);
+    Reply.Checked release(List<Request.Claim> claims, String callers);
 
     /** Brings the records of erasures and releases up to the run's last listing. */
-    CompletableFuture<?> afterVerdicts(
-            List<Integer> shards, ListingSnapshot listing, Housekeeping housekeeping, String caller);
+    void afterVerdicts(List<Integer> shards, ListingSnapshot listing, Housekeeping housekeeping, String caller);
 
     /** Tells the audits that the stores cannot be listed. */
     void giveUp(Refusal reason);
 
     /** Records the audits of the run. {@code note} says why it has ended early, if it has. */
-    CompletableFuture<Void> recordAudits(@Nullable String note);
+    void recordAudits(@Nullable String note);
 }

@@ -1,6 +1,8 @@
 package shardproof.control.verify;
 
-import com.google.common.base.Suppliers;
+import static shardproof.control.runtime.Procedures.await;
+import static shardproof.control.runtime.Procedures.awaitEnd;
+
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
@@ -18,7 +20,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,10 @@ import shardproof.task.Chunk;
 import shardproof.task.ProbeTask;
 import shardproof.task.Result;
 
-/** Serves the runs that were waiting when it began, with as many {@link Round}s as their shards need. */
+/**
+ * Serves the runs that were waiting when it began, with as many {@link Round}s as their shards need. It is a
+ * {@linkplain shardproof.control.runtime.Procedures procedure}.
+ */
 public final class Verification {
     private static final String NOT_COMPARED = "the stores could not be compared: ";
     private static final int MAX_CHANGED_ROUNDS = 8;
@@ -69,8 +73,6 @@ public final class Verification {
     private final Session session;
     private final ChangeDetector detector;
     private final Precedence.Ticket ticket;
-    /** It reads the job's results, so it is made only once the run begins. */
-    private final Supplier<Housekeeping> housekeeping;
 
     private final long lastRun;
     private final RunHooks hooks;
@@ -108,7 +110,6 @@ public final class Verification {
         this.ticket = ticket;
         this.session = session;
         this.detector = detector;
-        housekeeping = Suppliers.memoize(() -> new Housekeeping(session));
         lastRun = waiting.lastKey();
         runs = waiting.values();
         this.hooks = hooks;
@@ -123,40 +124,57 @@ public final class Verification {
     }
 
     /** With {@code mayRepeat}, it leaves the runs waiting for another verification if a verdict is voided as they end. */
-    public CompletableFuture<Void> run(boolean mayRepeat) {
-        Housekeeping tidying = housekeeping.get();
+    public void run(boolean mayRepeat) {
+        // It reads the job's results, so it is made only once the run begins.
+        var housekeeping = new Housekeeping(session);
         hooks.begin(caller);
         if (session.resumes(lastRun)
                 && !session.ledger.chunks(session.job.name()).isEmpty()) {
             pause.storesHaveWorked();
         }
-        return Futures.done()
-                .thenRun(() -> session.places.begin(runs))
-                .thenCompose(begun -> forgetOldestReads())
-                .thenCompose(forgotten -> surveyTables())
-                .thenCompose(surveyed -> round(() -> session.manifests
-                        .vouchesFor(afresh ? List.of() : scope())
-                        .thenCompose(this::findReviews)))
-                .thenCompose(done -> reviewLists())
-                .whenComplete((_, _) -> ticket.end())
-                .thenCompose(done -> release())
-                .thenCompose(done -> hooks.afterVerdicts(scope(), Objects.requireNonNull(lastListing), tidying, caller))
-                // A doubt concerns only the verdicts that stand.
-                .thenCompose(done -> session.state().standing().isEmpty()
-                        ? Findings.resolve(session, session.state())
-                        : Futures.done())
-                .thenRun(() -> meter.phase("tidying"))
-                .thenCompose(done -> keeping)
-                .thenCompose(done -> detector.betweenListings(tidying::clear))
-                .exceptionallyCompose(this::giveUp)
-                .thenCompose(done -> refuseUnreadTables())
-                .thenCompose(done -> hooks.recordAudits(note))
-                .thenCompose(done -> finish(mayRepeat))
-                .whenComplete((_, _) -> session.scheduler.endRun(pause));
+        try {
+            try {
+                reachVerdicts(housekeeping);
+                release();
+                tidy(housekeeping);
+            } catch (TaskFailedException failure) {
+                giveUp(failure);
+            }
+            refuseUnreadTables();
+            hooks.recordAudits(note);
+            finish(mayRepeat);
+        } finally {
+            session.scheduler.endRun(pause);
+        }
+    }
+
+    private void reachVerdicts(Housekeeping housekeeping) {
+        try {
+            session.places.begin(runs);
+            forgetOldestReads();
+            surveyTables();
+            runRounds(housekeeping);
+            if (!session.state().temporary() && hooks.reviewLists(scope(), afresh)) {
+                runRounds(housekeeping);
+            }
+        } finally {
+            ticket.end();
+        }
+    }
+
+    private void tidy(Housekeeping housekeeping) {
+        hooks.afterVerdicts(scope(), Objects.requireNonNull(lastListing), housekeeping, caller);
+        // A doubt concerns only the verdicts that stand.
+        if (session.state().standing().isEmpty()) {
+            await(Findings.resolve(session, session.state()));
+        }
+        meter.phase("tidying");
+        await(keeping);
+        await(detector.betweenListings(housekeeping::clear));
     }
 
     /** An act or a restore may have voided a verdict since the last round, and may do so until the log has the runs' end. */
-    private CompletableFuture<Void> finish(boolean mayRepeat) {
+    private void finish(boolean mayRepeat) {
         JobState state = session.state();
         session.manifests.endRun(scope().stream()
                 .filter(shard -> note == null && state.shard(shard).standing() != null)
@@ -166,73 +184,63 @@ public final class Verification {
                 .anyMatch(verdict -> verdict == Verdict.VOID || verdict == Verdict.PENDING);
         if (note == null && voided) {
             if (mayRepeat) {
-                return Futures.done();
+                return;
             }
             note =
                     "verdicts keep being voided as the run ends; verify again once the writers and other commands have paused";
         }
         JobLog.phase(session.job, "run " + lastRun + " has ended" + (note == null ? "" : ": " + note));
-        return session.commit(new Command.Finish(
+        await(session.commit(new Command.Finish(
                 session.job.name(),
                 lastRun,
                 note,
                 faults.stream().map(Refusal::reason).toList(),
-                note == null && mayRepeat ? Command.Finish.generationsOf(state.shards()) : null));
+                note == null && mayRepeat ? Command.Finish.generationsOf(state.shards()) : null)));
     }
 
-    private CompletableFuture<Void> forgetOldestReads() {
-        return Futures.inTurn(
-                List.copyOf(runs),
-                run -> run.audit() == null || run.audit().reread() == null
-                        ? Futures.done()
-                        : session.scans.reread(
-                                run.audit().reread(), Instant.parse(run.stamp().at())));
+    private void forgetOldestReads() {
+        for (Run run : List.copyOf(runs)) {
+            if (run.audit() != null && run.audit().reread() != null) {
+                await(session.scans.reread(
+                        run.audit().reread(), Instant.parse(run.stamp().at())));
+            }
+        }
     }
 
-    private CompletableFuture<Void> surveyTables() {
-        return detector.survey(tables -> tables.beforeRun(shardsOf(run -> run.audit() == null), unreadTables::put))
-                .thenRun(() -> TableRead.require(
-                        scope().isEmpty() && !unreadTables.isEmpty()
-                                ? unreadTables.firstEntry().getValue()
-                                : null))
-                .thenCompose(read -> detector.surveys.unknown(runs.stream()
-                        .filter(run -> run.audit() != null)
-                        .flatMap(run -> run.shards().stream())
-                        .filter(shard -> shard < session.job.shardCount())
-                        .distinct()
-                        .toList()))
-                .thenAccept(unknownTables::addAll);
+    private void surveyTables() {
+        await(detector.survey(tables -> tables.beforeRun(shardsOf(run -> run.audit() == null), unreadTables::put)));
+        if (scope().isEmpty() && !unreadTables.isEmpty()) {
+            TableRead.require(unreadTables.firstEntry().getValue());
+        }
+        List<Integer> audited = runs.stream()
+                .filter(run -> run.audit() != null)
+                .flatMap(run -> run.shards().stream())
+                .filter(shard -> shard < session.job.shardCount())
+                .distinct()
+                .toList();
+        unknownTables.addAll(await(detector.surveys.unknown(audited)));
     }
 
     /** An outage shows no change, so only a fault of the table itself voids a verdict that stands. */
-    private CompletableFuture<Void> refuseUnreadTables() {
+    private void refuseUnreadTables() {
         if (unreadTables.isEmpty()) {
-            return Futures.done();
+            return;
         }
-        note = Objects.requireNonNullElse(
-                note, NOT_COMPARED + unreadTables.firstEntry().getValue().reason());
-        faults = Stream.concat(
-                        faults.stream(), Stream.of(unreadTables.firstEntry().getValue()))
-                .distinct()
-                .toList();
-        Map<Integer, Refusal> findings = Maps.filterValues(unreadTables, TableSurveys::isFinding);
-        return Futures.inTurn(
-                        List.copyOf(findings.entrySet()),
-                        found -> session.state().shard(found.getKey()).standing() == null
-                                ? Futures.done()
-                                : session.commit(new VerdictCommand.Invalidate(
-                                        session.job.name(),
-                                        List.of(found.getKey()),
-                                        found.getValue().reason(),
-                                        session.environment.stamp(caller))))
-                .thenCompose(voided -> refuse(unreadTables));
-    }
-
-    private CompletableFuture<Void> reviewLists() {
-        return session.state().temporary()
-                ? Futures.done()
-                : hooks.reviewLists(scope(), afresh)
-                        .thenCompose(voided -> voided ? round(Futures::done) : Futures.done());
+        Refusal first = unreadTables.firstEntry().getValue();
+        note = Objects.requireNonNullElse(note, NOT_COMPARED + first.reason());
+        faults = Stream.concat(faults.stream(), Stream.of(first)).distinct().toList();
+        for (var unread : unreadTables.entrySet()) {
+            int shard = unread.getKey();
+            if (TableSurveys.isFinding(unread.getValue())
+                    && session.state().shard(shard).standing() != null) {
+                await(session.commit(new VerdictCommand.Invalidate(
+                        session.job.name(),
+                        List.of(shard),
+                        unread.getValue().reason(),
+                        session.environment.stamp(caller))));
+            }
+        }
+        refuse(unreadTables);
     }
 
     private CompletableFuture<?> findReviews(boolean manifestsAreWhole) {
@@ -252,67 +260,81 @@ public final class Verification {
         });
     }
 
-    private CompletableFuture<Void> round(Supplier<CompletableFuture<?>> besideListing) {
-        meter = new Meter();
-        JobLog.phase(session.job, "listing, for run " + lastRun + " of " + caller);
-        List<Integer> owners = new ArrayList<>(scope());
-        owners.add(FileRole.ARCHIVE);
-        owners.addAll(hooks.auditedSources());
-        return resumeOrList(owners)
-                .thenCombine(besideListing.get(), (listed, done) -> listed)
-                .thenCompose(listed -> {
-                    ListingSnapshot listing = listed.listing();
-                    lastListing = listing;
-                    pause.storesHaveWorked();
-                    List<Integer> shards = open(listing.state());
-                    Round round = new Round(session, detector, listing, meter, caller, afresh, hooks);
-                    return housekeeping
-                            .get()
-                            .plan(listing, hooks.needsArchive() ? concat(shards, FileRole.ARCHIVE) : shards)
-                            .thenCompose(planned -> round.run(shards, listed.ticks(), hooks.needsArchive()))
-                            .thenCompose(done -> after(round));
-                });
+    private void runRounds(Housekeeping housekeeping) {
+        Round round = runRound(housekeeping);
+        while (needsAnother(round)) {
+            await(session.forgetObjects(round.failures.lost));
+            round = runRound(housekeeping);
+        }
     }
 
-    private CompletableFuture<KeptListing.Timed> resumeOrList(List<Integer> owners) {
-        var kept = new KeptListing(session, lastRun);
-        return (lastListing == null
-                        ? kept.find()
-                        : CompletableFuture.completedFuture(Optional.<KeptListing.Timed>empty()))
-                .thenCompose(found -> {
-                    if (found.isPresent()) {
-                        JobLog.phase(session.job, "going on with the last leader's listing");
-                        return detector.admitWorkers().thenApply(admitted -> found.get());
-                    }
-                    long began = session.alarms.ticks();
-                    CompletableFuture<ListingSnapshot> listed = list(owners);
-                    scanSourcesMeanwhile();
-                    resumeScansMeanwhile();
-                    return listed.thenApply(listing -> {
-                        var timed = new KeptListing.Timed(listing, session.alarms.ticks() - began);
-                        keeping = CompletableFuture.allOf(keeping, kept.keep(timed));
-                        return timed;
-                    });
-                });
+    private Round runRound(Housekeeping housekeeping) {
+        meter = new Meter();
+        JobLog.phase(session.job, "listing, for run " + lastRun + " of " + caller);
+        KeptListing.Timed listed = lastListing == null ? listFirst() : list();
+        ListingSnapshot listing = listed.listing();
+        lastListing = listing;
+        pause.storesHaveWorked();
+
+        List<Integer> shards = open(listing.state());
+        Round round = new Round(session, detector, listing, meter, caller, afresh, hooks);
+        await(housekeeping.plan(listing, hooks.needsArchive() ? concat(shards, FileRole.ARCHIVE) : shards));
+        round.run(shards, listed.ticks(), hooks.needsArchive());
+        takeNoteOf(round);
+        return round;
+    }
+
+    /** The standing verdicts' manifests are inspected beside the first listing. */
+    private KeptListing.Timed listFirst() {
+        CompletableFuture<KeptListing.Timed> listed =
+                session.environment.procedures().call(this::resumeOrList);
+        CompletableFuture<?> inspected =
+                session.manifests.vouchesFor(afresh ? List.of() : scope()).thenCompose(this::findReviews);
+        return await(listed.thenCombine(inspected, (listing, _) -> listing));
+    }
+
+    private KeptListing.Timed resumeOrList() {
+        Optional<KeptListing.Timed> kept = await(new KeptListing(session, lastRun).find());
+        if (kept.isEmpty()) {
+            return list();
+        }
+        JobLog.phase(session.job, "going on with the last leader's listing");
+        await(detector.admitWorkers());
+        return kept.get();
+    }
+
+    private KeptListing.Timed list() {
+        long began = session.alarms.ticks();
+        var listed = new KeptListing.Timed(listStores(), session.alarms.ticks() - began);
+        keeping = CompletableFuture.allOf(keeping, new KeptListing(session, lastRun).keep(listed));
+        return listed;
     }
 
     /** An audit needs only the archive, so it goes on without sources that are released and cannot be listed. */
-    private CompletableFuture<ListingSnapshot> list(List<Integer> owners) {
+    private ListingSnapshot listStores() {
+        List<Integer> owners = new ArrayList<>(scope());
+        owners.add(FileRole.ARCHIVE);
+        owners.addAll(hooks.auditedSources());
         // A round reads a live archive's new files itself, beside the sources, but no round begins for verdicts that
         // stand.
         boolean newFiles = !afresh && !session.state().standing().isEmpty();
         boolean needsSources = !needsOnlyArchive();
         pause.waitOnlyFor(_ -> needsSources);
-        return detector.listAndRecord(owners, new ChangeDetector.Scope(true, newFiles), caller)
-                .whenComplete((_, _) -> pause.waitOnlyFor(_ -> true))
-                .exceptionallyCompose(failure -> {
-                    if (!(TaskFailedException.of(failure) instanceof Result.Refused && needsOnlyArchive())) {
-                        return CompletableFuture.failedFuture(failure);
-                    }
-                    // A probe also asks whether a source's bucket replicates its deletions.
-                    pause.waitOnlyFor(task -> !(task instanceof ProbeTask));
-                    return detector.listAndRecord(owners, new ChangeDetector.Scope(false, false), caller);
-                });
+        var listing = detector.listAndRecord(owners, new ChangeDetector.Scope(true, newFiles), caller);
+        scanSourcesMeanwhile();
+        resumeScansMeanwhile();
+        awaitEnd(listing);
+        pause.waitOnlyFor(_ -> true);
+        try {
+            return await(listing);
+        } catch (TaskFailedException failure) {
+            if (!(failure.trouble() instanceof Result.Refused && needsOnlyArchive())) {
+                throw failure;
+            }
+            // A probe also asks whether a source's bucket replicates its deletions.
+            pause.waitOnlyFor(task -> !(task instanceof ProbeTask));
+            return await(detector.listAndRecord(owners, new ChangeDetector.Scope(false, false), caller));
+        }
     }
 
     private boolean needsOnlyArchive() {
@@ -363,7 +385,7 @@ public final class Verification {
         }
     }
 
-    private CompletableFuture<Void> after(Round round) {
+    private void takeNoteOf(Round round) {
         settled.addAll(round.settled());
         unreadTables.putAll(round.unreadTables);
         JobState state = session.state();
@@ -375,8 +397,13 @@ public final class Verification {
                 .filter(_ -> round.failures.faults.isEmpty())
                 .toList());
         faults = refused ? List.copyOf(round.failures.faults) : List.of();
+    }
+
+    /** Whether work is left that a further round may finish. If it may not, the note says why. */
+    private boolean needsAnother(Round round) {
+        JobState state = session.state();
         if (open(state).isEmpty() && !hooks.isAuditOpen() && !reviewsOverruledDoubt(round, state)) {
-            return Futures.done();
+            return false;
         }
         String map = session.job.mapSha256();
         boolean hasPrecedence = round.isOvertaken() && ticket.overtaken();
@@ -391,9 +418,9 @@ public final class Verification {
                     ? "files keep changing, or other shards keep passing the gate; verify again once those have paused"
                     : "files keep changing; pause the writers, and verify again";
         } else {
-            return session.forgetObjects(round.failures.lost).thenCompose(forgotten -> round(Futures::done));
+            return true;
         }
-        return Futures.done();
+        return false;
     }
 
     /** Another worker has read the files that one could not, but only a round that begins after a doubt can end it. */
@@ -422,7 +449,7 @@ public final class Verification {
     }
 
     /** Releases through the same check as any client. A request to release is withdrawn if its caller is revoked. */
-    private CompletableFuture<Void> release() {
+    private void release() {
         JobState state = session.state();
         if (note == null && state.doubt() != null && !state.standing().isEmpty()) {
             note = "a verdict's files cannot be read again: " + state.doubt();
@@ -440,48 +467,44 @@ public final class Verification {
                 byCallers.put(callersOf(asking), new Request.Claim(shard, null, null));
             }
         }
-        return Futures.inTurn(
-                List.copyOf(byCallers.keySet()), callers -> release(List.copyOf(byCallers.get(callers)), callers));
+        for (String callers : byCallers.keySet()) {
+            release(List.copyOf(byCallers.get(callers)), callers);
+        }
     }
 
-    private CompletableFuture<Void> release(List<Request.Claim> claims, String callers) {
+    private void release(List<Request.Claim> claims, String callers) {
         meter.phase("releasing");
-        return hooks.release(claims, callers)
-                .thenAccept(checked -> checked.outcomes().stream()
-                        .filter(outcome -> outcome.refusal() != null)
-                        .findFirst()
-                        .ifPresent(outcome ->
-                                note = "shard " + outcome.shard() + " is not released: " + outcome.refusal()))
-                .exceptionallyCompose(failure -> {
-                    if (!(Futures.cause(failure) instanceof UnavailableException unavailable)) {
-                        return CompletableFuture.failedFuture(failure);
-                    }
-                    note = "no shard is released for " + callers + ": " + unavailable.getMessage();
-                    return Futures.done();
-                });
+        try {
+            hooks.release(claims, callers).outcomes().stream()
+                    .filter(outcome -> outcome.refusal() != null)
+                    .findFirst()
+                    .ifPresent(outcome -> note = "shard " + outcome.shard() + " is not released: " + outcome.refusal());
+        } catch (UnavailableException unavailable) {
+            note = "no shard is released for " + callers + ": " + unavailable.getMessage();
+        }
     }
 
     /** Ends a run whose stores cannot be listed. Verdicts that stand are left alone: no change was seen. */
-    private CompletableFuture<Void> giveUp(Throwable failure) {
-        if (!(TaskFailedException.of(failure) instanceof Result.Refused refused)) {
+    private void giveUp(TaskFailedException failure) {
+        if (!(failure.trouble() instanceof Result.Refused refused)) {
             throw new IllegalStateException("a round handles its own losses", failure);
         }
         Refusal reason = refused.refusals().getFirst();
         note = NOT_COMPARED + reason.reason();
         faults = reason.code() == Code.PLACE_DIFFERS ? List.of() : List.of(reason);
         hooks.giveUp(reason);
-        return refuse(Maps.toMap(scope(), _ -> reason));
+        refuse(Maps.toMap(scope(), _ -> reason));
     }
 
-    private CompletableFuture<Void> refuse(Map<Integer, Refusal> reasons) {
+    private void refuse(Map<Integer, Refusal> reasons) {
         JobState state = session.state();
         List<Decision> refusals = reasons.entrySet().stream()
                 .map(each -> Decision.refused(
                         each.getKey(), state.shard(each.getKey()).generation(), each.getValue()))
                 .toList();
-        return session.commit(
+        await(session.commit(
                 refusals,
-                part -> new VerdictCommand.Decide(session.job.name(), part, session.environment.stamp(caller)));
+                part -> new VerdictCommand.Decide(session.job.name(), part, session.environment.stamp(caller))));
     }
 
     private static String callersOf(Collection<Run> runs) {

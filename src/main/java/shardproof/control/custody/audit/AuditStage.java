@@ -1,16 +1,14 @@
 package shardproof.control.custody.audit;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static shardproof.control.runtime.Procedures.await;
 
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -21,7 +19,6 @@ import shardproof.control.custody.erase.TenantAudit;
 import shardproof.control.custody.proof.ArchiveProofs;
 import shardproof.control.custody.release.ArchiveExpiry;
 import shardproof.control.listing.LiveArchive;
-import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.ScanStage;
@@ -99,25 +96,19 @@ public final class AuditStage {
     }
 
     /** It ends well whatever trouble its tasks have. Files that change, objects that are lost and erasures that are withdrawn leave it open. */
-    public CompletableFuture<Void> examine(ScanStage sides, CompletableFuture<ArchiveProofs> proofs) {
+    public void examine(ScanStage sides, CompletableFuture<ArchiveProofs> proofs) {
         seen = null;
         unread = null;
-        CompletableFuture<SortedMap<Integer, Refusal>> gone = anyWhole
-                ? new VanishedSources(kept()).find(session, sides.listing())
-                : completedFuture(new TreeMap<>());
-        return gone.thenAccept(found -> vanished = found)
-                .thenCompose(listed -> proofs)
-                .thenCompose(archive -> look(sides, archive))
-                .thenAccept(found -> seen = isAnyWithdrawn(found.custody()) ? null : found)
-                .exceptionally(failure -> {
-                    if (TaskFailedException.of(failure) instanceof Result.Refused refused
-                            && !LiveArchive.fileVanished(refused)) {
-                        unread = Judge.summary(refused.refusals().stream()
-                                .map(TaskFailures::shortened)
-                                .toList());
-                    }
-                    return null;
-                });
+        try {
+            vanished = anyWhole ? await(new VanishedSources(kept()).find(session, sides.listing())) : Map.of();
+            Examination found = await(look(sides, await(proofs)));
+            seen = isAnyWithdrawn(found.custody()) ? null : found;
+        } catch (TaskFailedException failure) {
+            if (failure.trouble() instanceof Result.Refused refused && !LiveArchive.fileVanished(refused)) {
+                unread = Judge.summary(
+                        refused.refusals().stream().map(TaskFailures::shortened).toList());
+            }
+        }
     }
 
     /** The stores could not be listed. */
@@ -127,16 +118,16 @@ public final class AuditStage {
     }
 
     /** Records each audit's report. {@code note} says why the verification has ended early, if it has. */
-    public CompletableFuture<Void> record(@Nullable String note) {
-        return Futures.inTurn(audits, run -> {
+    public void record(@Nullable String note) {
+        for (Run run : audits) {
             JobState kept = kept();
             String id = requireNonNull(run.audit()).id();
             // An earlier leader may have got this far.
-            return kept.audits().stream().anyMatch(report -> report.id().equals(id))
-                    ? Futures.done()
-                    : session.commit(new CustodyCommand.RecordAudit(
-                            kept.job().name(), report(run, note), states(), readAs(kept)));
-        });
+            if (kept.audits().stream().noneMatch(report -> report.id().equals(id))) {
+                await(session.commit(
+                        new CustodyCommand.RecordAudit(kept.job().name(), report(run, note), states(), readAs(kept))));
+            }
+        }
     }
 
     private CompletableFuture<Examination> look(ScanStage sides, ArchiveProofs proofs) {

@@ -1,12 +1,13 @@
 package shardproof.control.custody.run;
 
+import static shardproof.control.runtime.Procedures.await;
+
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import shardproof.control.custody.audit.AuditStage;
-import shardproof.control.runtime.Futures;
 import shardproof.control.scans.ScanStage;
 import shardproof.control.verify.CompareStage;
 import shardproof.control.verify.RoundHooks;
@@ -32,11 +33,9 @@ final class RoundCustody implements RoundHooks {
     }
 
     @Override
-    public CompletableFuture<?> separateLaterRows(
-            Map<Integer, CompletableFuture<ShardComparison>> compared, List<Integer> judged) {
-        return new TopUpStage(sides, stage)
-                .apply(compared, judged)
-                .thenCompose(done -> new ListStage(sides, stage).apply(compared, judged));
+    public void separateLaterRows(Map<Integer, CompletableFuture<ShardComparison>> compared, List<Integer> judged) {
+        await(new TopUpStage(sides, stage).apply(compared, judged));
+        await(new ListStage(sides, stage).apply(compared, judged));
     }
 
     @Override
@@ -62,7 +61,9 @@ final class RoundCustody implements RoundHooks {
     }
 
     @Override
-    public CompletableFuture<Void> audit() {
-        return audits.isWanted() ? audits.examine(sides, proofs.inArchive()) : Futures.done();
+    public void audit() {
+        if (audits.isWanted()) {
+            audits.examine(sides, proofs.inArchive());
+        }
     }
 }

@@ -1,6 +1,7 @@
 package shardproof.control.custody.run;
 
 import static java.util.Objects.requireNonNull;
+import static shardproof.control.runtime.Procedures.await;
 
 import java.util.Collection;
 import java.util.List;
@@ -78,26 +79,25 @@ public final class RunCustody implements RunHooks {
 
     /** A step that fails leaves the lists as they are, and the next run tries again. */
     @Override
-    public CompletableFuture<Boolean> reviewLists(List<Integer> shards, boolean afresh) {
+    public boolean reviewLists(List<Integer> shards, boolean afresh) {
         ListReview review = requireNonNull(lists);
-        return TaskFailures.succeeds(review.voidOthers().thenRun(() -> {}))
-                .thenCompose(done -> afresh ? CompletableFuture.completedFuture(false) : review.voidOwn(shards));
+        await(TaskFailures.succeeds(review.voidOthers().thenRun(() -> {})));
+        return !afresh && await(review.voidOwn(shards));
     }
 
     @Override
-    public CompletableFuture<Reply.Checked> release(List<Request.Claim> claims, String callers) {
-        return ReleaseCheck.run(session, detector, new Request.Check(null, claims, true), callers);
+    public Reply.Checked release(List<Request.Claim> claims, String callers) {
+        return await(ReleaseCheck.run(session, detector, new Request.Check(null, claims, true), callers));
     }
 
     @Override
-    public CompletableFuture<?> afterVerdicts(
-            List<Integer> shards, ListingSnapshot listing, Housekeeping housekeeping, String caller) {
-        return ErasureUpkeep.after(session, detector, listing, housekeeping, caller)
-                .thenCompose(done -> Futures.each(shards, shard -> {
-                    ReleasedShard released = ReleasedShard.of(session, listing, shard);
-                    return released == null ? Futures.done() : released.catchUp();
-                }))
-                .thenCompose(done -> new TableNames(session).catchUp());
+    public void afterVerdicts(List<Integer> shards, ListingSnapshot listing, Housekeeping housekeeping, String caller) {
+        await(ErasureUpkeep.after(session, detector, listing, housekeeping, caller));
+        await(Futures.each(shards, shard -> {
+            ReleasedShard released = ReleasedShard.of(session, listing, shard);
+            return released == null ? Futures.done() : released.catchUp();
+        }));
+        await(new TableNames(session).catchUp());
     }
 
     @Override
@@ -106,7 +106,7 @@ public final class RunCustody implements RunHooks {
     }
 
     @Override
-    public CompletableFuture<Void> recordAudits(@Nullable String note) {
-        return audits.record(note);
+    public void recordAudits(@Nullable String note) {
+        audits.record(note);
     }
 }
