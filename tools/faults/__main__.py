@@ -12,6 +12,7 @@ from pathlib import Path
 import checker
 import costs
 import failover
+import fleet_runs
 import leaks
 import planted
 import record
@@ -87,13 +88,26 @@ def measure_costs(options: argparse.Namespace) -> int:
     return 0
 
 
+def play_fleet(options: argparse.Namespace) -> int:
+    if not options.scenarios:
+        fleet_runs.describe()
+        return 0
+    options.dir.mkdir(parents=True, exist_ok=True)
+    old = options.old and fixed_build(options.old)
+    runs = fleet_runs.Runs(fixed_build(options.launcher), old, options.dir, options.clusters)
+    return runs.play(options.scenarios, range(options.seed, options.seed + options.repeats), not options.alone)
+
+
 def prepare(options: argparse.Namespace) -> tuple[Path, record.Recorder]:
-    """Fixes the build, so that an edit of the sources cannot change the program halfway."""
     if options.dir.exists() and any(options.dir.iterdir()):
         sys.exit(f"{options.dir}: give an empty or new folder")
     options.dir.mkdir(parents=True, exist_ok=True)
-    home = subprocess.run([options.launcher, "--home"], check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
-    return Path(home) / "shardproof", record.Recorder(options.dir / RECORD)
+    return fixed_build(options.launcher), record.Recorder(options.dir / RECORD)
+
+
+def fixed_build(launcher: Path) -> Path:
+    """The launcher of the present build, so that an edit of the sources cannot change the program halfway."""
+    return Path(subprocess.check_output([launcher, "--home"], text=True).strip()) / "shardproof"
 
 
 def absolute(text: str) -> Path:
@@ -144,6 +158,21 @@ def main() -> int:
     costing.add_argument("kind", choices=costs.KINDS)
     costing.add_argument("--repeats", type=int, default=1)
     costing.set_defaults(do=measure_costs)
+    fleet = commands.add_parser(
+        "fleet",
+        parents=[common],
+        help="see whether a job of a minute ends unaided under a named fault",
+        epilog="Time and reads are multiples of an undisturbed run's, which --dir keeps with the tables for later calls."
+        " Silence is the longest time without an answer to status, and standstill the longest without a read."
+        " The exit status is 1 if a job needed a human or did not end, 2 if a set-up broke, and 3 for a wrong answer.",
+    )
+    fleet.add_argument("scenarios", nargs="*", help="names or globs; without any, they are listed")
+    fleet.add_argument("--old", type=absolute, metavar="LAUNCHER", help="the earlier version, for rolling-upgrade")
+    fleet.add_argument("--clusters", type=int, default=1, help="how many at once, each on two cores and 4 GB")
+    fleet.add_argument("--seed", type=int, default=1, help="for the store's faults; each repeat adds one")
+    fleet.add_argument("--repeats", type=int, default=1)
+    fleet.add_argument("--alone", action="store_true", help="make no undisturbed run")
+    fleet.set_defaults(do=play_fleet)
     commands.add_parser("check", parents=[recorded], help="check a record").set_defaults(
         do=lambda o: checker.report(record.read(o.record))
     )

@@ -14,6 +14,8 @@ from pathlib import Path
 DISK_BYTES = 400 << 20
 FILLER = "filler"
 HUNG_S = 1_000_000
+# The delay of a disk that has no space left.
+FULL = -1
 
 
 @contextmanager
@@ -80,13 +82,15 @@ class Throttle:
             subprocess.run(["cc", "-shared", "-fPIC", "-Wall", "-Werror", "-o", self.library, source], check=True)
         self._file = file
         self.environment = {"SLOW_DISK_FOLDER": f"{folder}/", "SLOW_DISK_DELAY_FILE": str(file)}
-        file.touch()
-        self.set(0)
+        file.write_bytes(bytes(8))
 
     def set(self, delay_s: float) -> None:
         # In place, since the process has the file mapped.
         with self._file.open("r+b") as file:
             file.write(struct.pack("i", round(delay_s * 1000)))
+
+    def hindered(self) -> bool:
+        return any(self._file.read_bytes()[4:])
 
 
 class Clock:

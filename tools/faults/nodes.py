@@ -34,6 +34,7 @@ class Node:
         self.clock: Clock | None = None
         self.throttle: Throttle | None = None
         self.java_option = ""
+        self.environment: dict[str, str] = {}
         self.started_at = 0.0
         self.disk = folder / name
         self._copy = folder / f"{name}.copy"
@@ -44,7 +45,7 @@ class Node:
     def start(self, *options: str) -> None:
         if self.process is None:
             command = [*self._command(), f"--dir={self.disk}", *options]
-            environment = dict(os.environ)
+            environment = os.environ | self.environment
             environment["SHARDPROOF_JAVA_OPTS"] = f"{environment.get('SHARDPROOF_JAVA_OPTS', '')} {self.java_option}"
             for shim in (self.throttle, self.clock):
                 if shim:
@@ -142,34 +143,38 @@ class Cluster:
         recorder: Recorder,
         workers: int = WORKERS,
         work_url: str | None = None,
+        slots: int = 2,
+        relist_every: str = "20s",
     ) -> None:
         host = new_host()
-        self._launcher = launcher
+        self.launcher = launcher
+        self._folder = folder
+        self._recorder = recorder
+        self._slots = slots
         self._credentials = folder / "credentials"
         self._host = host
         self._ports = {f"control-{number}": FIRST_PORT + 2 * number for number in range(controls)}
         self._proxy_hosts = dict.fromkeys(self._ports, host)
         self._administer("init", self._controls_option())
 
-        def node(name: str, role: str, credential: str, options: Callable[[], list[str]]) -> Node:
-            command = [str(launcher), "node", role, f"--credential={self._credentials / credential}"]
-            return Node(name, folder, lambda: command + options(), recorder)
-
         def control(name: str) -> list[str]:
             listen = f"--listen={host}:{self._ports[name]}"
-            return [listen, self._controls_option(), f"--work={work_url or self.work}", "--relist-every=20s"]
-
-        def worker(name: str) -> list[str]:
-            proxies = ",".join(f"https://{self._proxy(each)}" for each in self._ports)
-            return [f"--name={name}", f"--server={proxies}", "--slots=2"]
+            return [
+                listen,
+                self._controls_option(),
+                f"--work={work_url or self.work}",
+                f"--relist-every={relist_every}",
+            ]
 
         self.work = folder / "work"
-        self.controls = [node(name, "control", name, partial(control, name)) for name in self._ports]
+        self.controls = [self._node(name, "control", name, partial(control, name)) for name in self._ports]
         for each in self.controls:
             # Ratis can swallow that error, and then only an election shows it.
             each.java_option = "-XX:+ExitOnOutOfMemoryError"
-        self.workers = [node(f"worker-{n}", "worker", "worker", partial(worker, f"worker-{n}")) for n in range(workers)]
-        self.nodes = self.controls + self.workers
+        self.workers: list[Node] = []
+        self.nodes = list(self.controls)
+        for _ in range(workers):
+            self.add_worker()
         servers = [f"https://{host}:{port}" for port in self._ports.values()]
         self.access = Access(launcher, servers, self._credentials / "operator")
         self.network = Network(
@@ -178,6 +183,18 @@ class Cluster:
         for name in self._ports:
             self._open_proxies(name)
         self._api = Api(self.access)
+
+    def add_worker(self) -> Node:
+        """Does not start it."""
+        name = f"worker-{len(self.workers)}"
+        options = [f"--name={name}", f"--slots={self._slots}"]
+        worker = self._node(name, "worker", "worker", lambda: [*options, f"--server={self.proxies()}"])
+        self.workers.append(worker)
+        self.nodes.append(worker)
+        return worker
+
+    def proxies(self) -> str:
+        return ",".join(f"https://{self._proxy(each)}" for each in self._ports)
 
     def server(self, node: Node) -> str:
         return self.access.servers[self.controls.index(node)]
@@ -269,6 +286,10 @@ class Cluster:
         for node in self.nodes:
             node.kill()
 
+    def _node(self, name: str, role: str, credential: str, options: Callable[[], list[str]]) -> Node:
+        words = ["node", role, f"--credential={self._credentials / credential}"]
+        return Node(name, self._folder, lambda: [str(self.launcher), *words, *options()], self._recorder)
+
     def _listens(self, control: Node) -> bool:
         return bool(self._api.health(self.server(control))["state"] != "SILENT")
 
@@ -287,7 +308,7 @@ class Cluster:
             self.network.forward(name, self._proxy_hosts[name], port + PROXY_OFFSET, port)
 
     def _administer(self, verb: str, *options: str) -> None:
-        command = [str(self._launcher), "credentials", verb, f"--dir={self._credentials}", *options]
+        command = [str(self.launcher), "credentials", verb, f"--dir={self._credentials}", *options]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
 

@@ -45,4 +45,17 @@ final class FaultRunTest {
                 Result.of(Result.process(project, "python3", "tools/faults", "plant", folder.resolve("record.jsonl")));
         assertThat(plants.expect(0).out()).contains("planted bugs caught").doesNotContain("MISSED");
     }
+
+    @Test
+    void aFleetEndsItsJobUnaided(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
+        Result run = Result.of(Result.process(
+                Path.of("").toAbsolutePath(),
+                "python3",
+                "tools/faults",
+                "fleet",
+                "--dir=" + folder,
+                "--alone",
+                "short"));
+        assertThat(run.expect(0).out()).contains("human: no  answers: right", " ServiceUnavailable");
+    }
 }
