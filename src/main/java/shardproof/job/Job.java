@@ -26,6 +26,7 @@ import shardproof.store.Stores;
  * @param optional the columns that a file may lack, sorted
  * @param live the job file's {@code archive.live}
  * @param keptUntil the job file's {@code archive.keptUntil}; it may have passed since the job file was read
+ * @param keysRepeat the job file's {@code unique: false}: the key only locates rows, and each row must occur equally often on both sides
  */
 public record Job(
         String name,
@@ -45,7 +46,9 @@ public record Job(
         SideSettings archiveSettings,
 
         @JsonInclude(value = CUSTOM, valueFilter = ShardScheme.IsPlain.class)
-        ShardScheme shardScheme) {
+        ShardScheme shardScheme,
+
+        @JsonInclude(NON_DEFAULT) boolean keysRepeat) {
 
     public static final int MAX_SHARDS = 10_000;
     public static final int MAX_COLUMNS = 1_000;
@@ -77,6 +80,40 @@ public record Job(
         columns = List.copyOf(columns);
         key = List.copyOf(key);
         sources = List.copyOf(sources);
+    }
+
+    /** A job with a unique key. */
+    public Job(
+            String name,
+            List<Column> columns,
+            List<String> key,
+            String shardColumn,
+            @Nullable String mapSha256,
+            List<Source> sources,
+            String archivePath,
+            int offenderCap,
+            List<String> optional,
+            @Nullable Range range,
+            boolean live,
+            @Nullable LocalDate keptUntil,
+            SideSettings archiveSettings,
+            ShardScheme shardScheme) {
+        this(
+                name,
+                columns,
+                key,
+                shardColumn,
+                mapSha256,
+                sources,
+                archivePath,
+                offenderCap,
+                optional,
+                range,
+                live,
+                keptUntil,
+                archiveSettings,
+                shardScheme,
+                false);
     }
 
     /** A job without optional settings. */
@@ -113,23 +150,32 @@ public record Job(
     }
 
     public Job withName(String other) {
-        return copy(other, columns, optional, sources, range);
+        return copy(other, columns, optional, sources, range, keysRepeat);
     }
 
     public Job withSources(List<Source> other) {
-        return copy(name, columns, optional, other, range);
+        return copy(name, columns, optional, other, range, keysRepeat);
     }
 
     public Job withColumns(List<Column> other, List<String> otherOptional) {
-        return copy(name, other, otherOptional, sources, range);
+        return copy(name, other, otherOptional, sources, range, keysRepeat);
     }
 
     public Job withRange(@Nullable Range other) {
-        return copy(name, columns, optional, sources, other);
+        return copy(name, columns, optional, sources, other, keysRepeat);
+    }
+
+    public Job withKeysRepeat(boolean other) {
+        return copy(name, columns, optional, sources, range, other);
     }
 
     private Job copy(
-            String name, List<Column> columns, List<String> optional, List<Source> sources, @Nullable Range range) {
+            String name,
+            List<Column> columns,
+            List<String> optional,
+            List<Source> sources,
+            @Nullable Range range,
+            boolean keysRepeat) {
         return new Job(
                 name,
                 columns,
@@ -144,7 +190,8 @@ public record Job(
                 live,
                 keptUntil,
                 archiveSettings,
-                shardScheme);
+                shardScheme,
+                keysRepeat);
     }
 
     public Job withArchive(String path, boolean isLive, @Nullable LocalDate until, SideSettings settings) {
@@ -162,7 +209,8 @@ public record Job(
                 isLive,
                 until,
                 settings,
-                shardScheme);
+                shardScheme,
+                keysRepeat);
     }
 
     /** The settings of the side that a {@link FileRole#owner} stands for; none for {@link FileRole#NO_SHARD}. */

@@ -22,6 +22,7 @@ public final class AuditTerms {
         return FileReading.of(kept, FileRole.ARCHIVE).includes(FileReading.of(asked, FileRole.ARCHIVE))
                 && Objects.equals(kept.keptUntil(), asked.keptUntil())
                 && kept.key().equals(asked.key())
+                && kept.keysRepeat() == asked.keysRepeat()
                 && Objects.equals(kept.range(), asked.range())
                 && Placing.of(asked).moveTo(kept, moves).movesNothing()
                 && Set.copyOf(kept.columns()).containsAll(asked.columns())

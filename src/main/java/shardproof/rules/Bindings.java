@@ -19,8 +19,8 @@ public final class Bindings {
 
     /** What a shard's certificate is about. A job without optional settings has the hash that 0.1.0 gave it. */
     public static String ofShard(Job job, int shard) {
-        String plain =
-                Json.sha256(job.name(), ofPlacing(job), job.sources().get(shard).withoutDatabase(), job.archivePath());
+        String table = job.keysRepeat() ? Json.sha256(ofPlacing(job), "unique: false") : ofPlacing(job);
+        String plain = Json.sha256(job.name(), table, job.sources().get(shard).withoutDatabase(), job.archivePath());
         List<?> settings = settings(job);
         return settings.equals(settings(List.of(), null, false, null, SideSettings.NONE))
                 ? plain
@@ -68,6 +68,7 @@ public final class Bindings {
                 job.name(),
                 job.columns(),
                 job.key(),
+                job.keysRepeat(),
                 new Job.Source(source.path(), source.snapshot(), source.rows(), compared.apply(source.settings())),
                 job.archivePath(),
                 settings(

@@ -138,6 +138,9 @@ public final class EditRule {
         if (!terms.key().equals(job.key())) {
             return "the key";
         }
+        if (terms.keysRepeat() != job.keysRepeat()) {
+            return "the setting unique";
+        }
         if (!Objects.equals(terms.range(), job.range())) {
             return "the range";
         }

@@ -1,5 +1,6 @@
 package shardproof.rules;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
@@ -28,7 +29,8 @@ public record Terms(
         String archivePath,
         boolean live,
         @Nullable LocalDate keptUntil,
-        SideSettings archiveSettings) {
+        SideSettings archiveSettings,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keysRepeat) {
 
     public Terms {
         // A snapshot repeats these for each shard.
@@ -52,7 +54,8 @@ public record Terms(
                 job.archivePath(),
                 job.live(),
                 job.keptUntil(),
-                job.archiveSettings());
+                job.archiveSettings(),
+                job.keysRepeat());
     }
 
     /** The terms of a later verdict on the same rows: the source was read under these, and the archive under the job. */
@@ -68,12 +71,24 @@ public record Terms(
                 job.archivePath(),
                 job.live(),
                 job.keptUntil(),
-                job.archiveSettings());
+                job.archiveSettings(),
+                keysRepeat);
     }
 
     public Terms withFormerMeanings(boolean former) {
         return new Terms(
-                columns, optional, slots, former, key, range, placing, archivePath, live, keptUntil, archiveSettings);
+                columns,
+                optional,
+                slots,
+                former,
+                key,
+                range,
+                placing,
+                archivePath,
+                live,
+                keptUntil,
+                archiveSettings,
+                keysRepeat);
     }
 
     /** Whether a row of the columns that both have gets the same hash under both. */
@@ -93,6 +108,7 @@ public record Terms(
                 archivePath,
                 live,
                 keptUntil,
-                archiveSettings);
+                archiveSettings,
+                keysRepeat);
     }
 }

@@ -100,8 +100,9 @@ public final class Session {
                 job.name(),
                 ledger,
                 command -> writer.append(Entry.of(command).about(jobId)).thenRun(() -> {}));
-        tasks = new TaskCache(
-                this, results, Json.sha256(JobContext.RESULTS, state.context().id(), state.readings(), job.columns()));
+        String terms = Json.sha256(JobContext.RESULTS, state.context().id(), state.readings(), job.columns());
+        // Whether keys may repeat changes no scan, but what a comparison makes of it.
+        tasks = new TaskCache(this, results, job.keysRepeat() ? Json.sha256(terms, "unique: false") : terms);
         scans = new ScanCache(this, results, state);
         places = new JobPlaces(this::state, this::commit, environment, scheduler, alarms, state);
     }

@@ -125,7 +125,8 @@ final class Readings {
                 false,
                 null,
                 settings,
-                placing.scheme());
+                placing.scheme(),
+                terms.keysRepeat());
     }
 
     private Job table(Terms terms, Placing placing, SideSettings settings) {
