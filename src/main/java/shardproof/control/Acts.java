@@ -1,13 +1,13 @@
 package shardproof.control;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static shardproof.control.runtime.Procedures.await;
+import static shardproof.control.runtime.Procedures.awaitEnd;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Caller;
@@ -37,19 +37,19 @@ import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.ObligationText;
 import shardproof.rules.custody.WithdrawalRule;
 
-/** Records the acts by which an operator ends obligations or erases rows. Used only on the leader's loop. */
+/** Records the acts by which an operator ends obligations or erases rows. Used only by a procedure. */
 record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Removals removals) {
     /**
      * Withdraws or retires obligations.
      *
      * @param name that of the request, if its sender gave it one. The act's id follows from it, so a repeat finds the act.
      */
-    CompletableFuture<Reply.Acted> end(Caller caller, Request.Ending request, @Nullable String name) {
+    Reply.Acted end(Caller caller, Request.Ending request, @Nullable String name) {
         Request.Ending.checkReason(request.reason());
         String id = idOf(name);
         Act earlier = ledger.findAct(id);
         if (ledger.knowsAct(id)) {
-            return earlier == null ? completedFuture(EarlierActs.ANSWERED) : finish(caller, earlier);
+            return earlier == null ? EarlierActs.ANSWERED : finish(caller, earlier);
         }
         if (request instanceof Request.Withdraw
                 && request.shards().isEmpty()
@@ -79,7 +79,7 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
                 ? ActRule.end(type, chosen(request))
                 : new Lifetime(day).shorten(chosen(request), ledger.custodies());
         if (ending.refusal() != null) {
-            return completedFuture(Reply.Acted.refused(ending.refusal()));
+            return Reply.Acted.refused(ending.refusal());
         }
         Command.Stamp stamp = environment.stamp(caller.name());
         String job = ending.ended().getFirst().job();
@@ -93,7 +93,7 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
     }
 
     /** Records an erasure. Its {@code name} is as for {@link #end}. */
-    CompletableFuture<Reply.Acted> erase(Caller caller, Request.Erase request, @Nullable String name) {
+    Reply.Acted erase(Caller caller, Request.Erase request, @Nullable String name) {
         request.check();
         if (request.gone()
                 && request.selection() != null
@@ -106,7 +106,7 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
     }
 
     /** Closes erasures without a look at the archive, and gives their lists up. Their rows are owed no more, and not known if they come back. */
-    private CompletableFuture<Reply.Acted> retireLists(Caller caller, Request.Ending request, @Nullable String name) {
+    private Reply.Acted retireLists(Caller caller, Request.Ending request, @Nullable String name) {
         List<String> ids = request.ids().stream().distinct().toList();
         Command.Stamp stamp = environment.stamp(caller.name());
         String job = keepersOf(ids.getFirst())
@@ -123,8 +123,7 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
                 .map(job -> job.job().name());
     }
 
-    private CompletableFuture<Reply.Acted> withdrawErasures(
-            Caller caller, Request.Ending request, @Nullable String name) {
+    private Reply.Acted withdrawErasures(Caller caller, Request.Ending request, @Nullable String name) {
         List<String> ids = request.ids().stream().distinct().toList();
         List<Act> acts = ids.stream()
                 .flatMap(id -> Stream.ofNullable(ledger.findAct(id)))
@@ -147,7 +146,7 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
         }
         Refusal refusal = rule.refusal(ids);
         if (refusal != null) {
-            return completedFuture(Reply.Acted.refused(refusal));
+            return Reply.Acted.refused(refusal);
         }
         List<String> warnings = rule.warnings(ids);
         List<ActRecord> records = Lists.transform(acts, Statements::record);
@@ -165,30 +164,27 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
                                 .distinct()
                                 .toList(),
                         records.stream().allMatch(each -> each.exact() == null)));
-        return commit(caller, request, name, act).thenApply(acted -> acted.warning(warnings));
+        return commit(caller, request, name, act).warning(warnings);
     }
 
     /** Does what follows the entry of an act that ends erasures. Every repeat does it too, since the first request may have been cut off. */
-    private CompletableFuture<Reply.Acted> finish(Caller caller, Act act) {
+    private Reply.Acted finish(Caller caller, Act act) {
         if (ledger.custodies().stream()
                 .anyMatch(custody -> !custody.subjectsOf(act).isEmpty())) {
-            return completedFuture(recorded(act));
+            return recorded(act);
         }
         // The act stands even if a selector cannot be deleted now.
-        return removals.sweep(act.job(), false)
-                .exceptionally(_ -> null)
-                .thenCompose(swept -> erasing.catchUp(caller, act.id()))
-                .thenApply(recorded(act)::warning);
+        awaitEnd(removals.sweep(act.job(), false));
+        return recorded(act).warning(erasing.catchUp(caller, act.id()));
     }
 
     private String idOf(@Nullable String name) {
         return name == null ? environment.randomId() : Obligation.idOf(name);
     }
 
-    private CompletableFuture<Reply.Acted> commit(
-            Caller caller, Request.Ending request, @Nullable String name, Act act) {
+    private Reply.Acted commit(Caller caller, Request.Ending request, @Nullable String name, Act act) {
         if (request.dryRun()) {
-            return completedFuture(new Reply.Acted(null, null, Statements.record(act), null));
+            return new Reply.Acted(null, null, Statements.record(act), null);
         }
         caller.requireWaiting();
         // A gate whose entry is still on its way may build on an erasure, which then cannot be withdrawn.
@@ -196,12 +192,10 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
                         && ledger.knowsAct(act.obligations().getFirst())
                 ? ledger.fence().obligations()
                 : null;
-        return new Appender(environment, log)
-                .append(Entry.of(new CustodyCommand.End(act, List.of(), fence)))
-                .thenCompose(outcome -> outcome.effect() == Outcome.Effect.UNMET
-                        // Another act has ended some of them meanwhile, or a gate has passed.
-                        ? end(caller, request, name)
-                        : finish(caller, act));
+        Outcome outcome =
+                await(new Appender(environment, log).append(Entry.of(new CustodyCommand.End(act, List.of(), fence))));
+        // The entry does nothing if another act has ended some of them meanwhile, or a gate has passed.
+        return outcome.effect() == Outcome.Effect.UNMET ? end(caller, request, name) : finish(caller, act);
     }
 
     private Reply.Acted recorded(Act act) {

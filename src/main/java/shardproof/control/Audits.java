@@ -1,5 +1,7 @@
 package shardproof.control;
 
+import static shardproof.control.runtime.Procedures.await;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.util.List;
@@ -8,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -22,7 +25,6 @@ import shardproof.control.custody.audit.VanishedSources;
 import shardproof.control.custody.proof.MapEdits;
 import shardproof.control.runtime.Alarms;
 import shardproof.control.runtime.Environment;
-import shardproof.control.runtime.Futures;
 import shardproof.control.tasks.Session;
 import shardproof.job.Job;
 import shardproof.job.Layout;
@@ -75,7 +77,8 @@ final class Audits {
         this.intake = intake;
     }
 
-    CompletableFuture<Reply.Auditing> start(Caller caller, Request.Audit asked) {
+    /** Used only by a procedure. */
+    Reply.Auditing start(Caller caller, Request.Audit asked) {
         new Layout(asked.job()).requireNoLogin();
         if (asked.reread() != null && !(asked.reread() > 0 && asked.reread() <= 1)) {
             throw new BadInputException("the share to read again must be above 0% and at most 100%");
@@ -86,18 +89,10 @@ final class Audits {
                 : Views.require(ledger, asked.job().name());
         List<Integer> shards = auditedShards(kept, asked.shards());
         Request.Audit request = followingMove(asked, kept, shards);
-        if (request.detached() || Placing.of(kept.job()).equals(Placing.of(request.job()))) {
-            return start(caller, request, kept, shards, List.of());
-        }
-        return environment
-                .onLoop(CompletableFuture.supplyAsync(
-                        () -> MapEdits.toKept(request.job(), request.map(), kept.job(), intake.evidence()),
-                        environment.readers()))
-                .thenCompose(moves -> start(caller, request, kept, shards, moves));
-    }
-
-    private CompletableFuture<Reply.Auditing> start(
-            Caller caller, Request.Audit request, JobState kept, List<Integer> shards, List<Placing.Move> toKept) {
+        List<Placing.Move> toKept = request.detached() || Placing.of(kept.job()).equals(Placing.of(request.job()))
+                ? List.of()
+                : await(intake.offLoop(
+                        () -> MapEdits.toKept(request.job(), request.map(), kept.job(), intake.evidence())));
         boolean own = !request.detached()
                 && new PlaceRule(kept.job(), kept.pins()).isAtArchive(request.places())
                 && AuditTerms.answers(kept.job(), request.job(), toKept);
@@ -106,27 +101,23 @@ final class Audits {
         var audit =
                 new Run.Audit(environment.randomId(), request.shards() == null, request.first(), reread(request, kept));
         Command.Stamp stamp = environment.stamp(caller.name());
-        return (own ? Futures.done() : requireReleasedTerms(kept, request, shards))
-                .thenCompose(agreed -> own
-                        ? restoreMap(request).thenRun(() -> {})
-                        : keepCopy(kept, job, request.map(), stamp).thenRun(() -> {}))
-                .thenCompose(ready -> coldObjects(job))
-                .thenCompose(obstacle -> obstacle != null
-                        ? CompletableFuture.completedFuture(new Reply.Auditing(job, shards, null, obstacle, own))
-                        : intake.appendFor(
-                                        caller,
-                                        new Command.Audit(
-                                                job.name(),
-                                                new Run(shards, true, false, stamp)
-                                                        .withAudit(audit)
-                                                        .withClientPlaces(
-                                                                Maps.transformValues(request.places(), Place::name))),
-                                        null)
-                                .thenApply(run -> {
-                                    var name =
-                                            AuditName.of(ledger.state(job.name()), job.archivePath(), run, audit.id());
-                                    return new Reply.Auditing(job.withName(name.toString()), shards, run, null, own);
-                                }));
+        if (!own) {
+            await(requireReleasedTerms(kept, request, shards));
+            keepCopy(kept, job, request.map(), stamp);
+        } else if (request.map() != null) {
+            // The work store may have lost the kept job's map.
+            await(intake.admit(request.job(), request.map()));
+        }
+        String obstacle = coldObjects(job);
+        if (obstacle != null) {
+            return new Reply.Auditing(job, shards, null, obstacle, own);
+        }
+        Run wanted = new Run(shards, true, false, stamp)
+                .withAudit(audit)
+                .withClientPlaces(Maps.transformValues(request.places(), Place::name));
+        long run = await(intake.appendFor(caller, new Command.Audit(job.name(), wanted), null));
+        var name = AuditName.of(ledger.state(job.name()), job.archivePath(), run, audit.id());
+        return new Reply.Auditing(job.withName(name.toString()), shards, run, null, own);
     }
 
     /** An audit under another job file may have found a fault that the job's own scans lack, and only a new read can end that. */
@@ -261,11 +252,6 @@ final class Audits {
                 environment.readers()));
     }
 
-    /** The work store may have lost the kept job's map. */
-    private CompletableFuture<?> restoreMap(Request.Audit request) {
-        return request.map() == null ? Futures.done() : intake.admit(request.job(), request.map());
-    }
-
     /** The copy is named after its content, so that equal audits share it and others leave it alone. */
     private static Job copy(JobState kept, Request.Audit request) {
         Job given = request.job();
@@ -302,7 +288,7 @@ final class Audits {
                 kept.path(), null, null, kept.settings().ofReading().forColumns(Column.names(asked.columns())));
     }
 
-    private CompletableFuture<?> keepCopy(JobState kept, Job copy, byte @Nullable [] map, Command.Stamp stamp) {
+    private void keepCopy(JobState kept, Job copy, byte @Nullable [] map, Command.Stamp stamp) {
         idleTicksByCopy.remove(copy.name());
         Map<Integer, List<Release>> releases =
                 Maps.transformValues(kept.lastReleases().headMap(copy.shardCount()), List::of);
@@ -311,23 +297,21 @@ final class Audits {
                 copy,
                 kept.context().hashKey(),
                 kept.context().slots());
-        return intake.admit(copy, map)
-                .thenCompose(admitted -> copies().contains(copy.name())
-                        ? Futures.done()
-                        : intake.append(new Command.Restore(context, releases, true, stamp, kept.custody()))
-                                .thenRun(() -> {}));
+        await(intake.admit(copy, map));
+        if (!copies().contains(copy.name())) {
+            await(intake.append(new Command.Restore(context, releases, true, stamp, kept.custody())));
+        }
     }
 
     /** Gives up on a worker or a store that is slow to answer, which the run will wait for in its own way. */
-    private CompletableFuture<@Nullable String> coldObjects(Job job) {
+    private @Nullable String coldObjects(Job job) {
         if (!Stores.isRemote(job.archivePath())) {
-            return CompletableFuture.completedFuture(null);
+            return null;
         }
-        CompletableFuture<@Nullable String> found = sessions.apply(job.name())
-                .run(new ProbeTask.FindCold())
-                .<@Nullable String>handle(
-                        (cold, failure) -> failure != null ? null : Iterables.getFirst(cold.names(), null));
-        return CompletableFuture.anyOf(found, alarms.after(LISTING_TICKS))
-                .<@Nullable String>thenApply(either -> found.isDone() ? found.join() : null);
+        var cold = sessions.apply(job.name()).run(new ProbeTask.FindCold());
+        await(CompletableFuture.anyOf(cold.handle((_, _) -> true), alarms.after(LISTING_TICKS)));
+        return cold.state() == Future.State.SUCCESS
+                ? Iterables.getFirst(cold.resultNow().names(), null)
+                : null;
     }
 }

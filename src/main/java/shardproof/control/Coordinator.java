@@ -135,12 +135,14 @@ final class Coordinator implements Service {
             }
             case Request.Audit request ->
                 giveWay(Rival.auditsOf(request.job().name()))
-                        .thenCompose(turn -> change(caller, () -> audit(caller, request)));
-            case Request.Import request -> change(caller, () -> new Imports(intake).restore(caller, request, name));
+                        .thenCompose(turn -> change(caller, () -> procedure(() -> audit(caller, request))));
+            case Request.Import request ->
+                change(caller, () -> procedure(() -> new Imports(intake).restore(caller, request, name)));
             case Request.Transfer<?> request ->
                 read(() -> new Transfers(environment.store(), environment.workFolder(), ledger).answer(request));
             case Request.Forget request -> change(caller, () -> forget(caller, request.name(), name));
-            case Request.Ending request -> change(caller, () -> acts(drivers).end(caller, request, name));
+            case Request.Ending request ->
+                change(caller, () -> procedure(() -> acts(drivers).end(caller, request, name)));
             case Request.Erase request -> oblige(caller, () -> erase(caller, request, name));
             case Request.Cancel request -> change(caller, () -> cancel(caller.name(), request.name(), name));
             case Request.Check request -> oblige(caller, () -> check(caller, request));
@@ -202,13 +204,12 @@ final class Coordinator implements Service {
         });
     }
 
-    private CompletableFuture<Reply.Auditing> audit(Caller caller, Request.Audit request) {
-        return audits.start(caller, request).thenApply(audit -> {
-            if (audit.run() != null) {
-                drivers.current(audits.runner(audit.job().name())).resume();
-            }
-            return audit;
-        });
+    private Reply.Auditing audit(Caller caller, Request.Audit request) {
+        Reply.Auditing audit = audits.start(caller, request);
+        if (audit.run() != null) {
+            drivers.current(audits.runner(audit.job().name())).resume();
+        }
+        return audit;
     }
 
     private CompletableFuture<Reply.Checked> check(Caller caller, Request.Check request) {
@@ -237,7 +238,7 @@ final class Coordinator implements Service {
         return repeatIfCancelled(
                 caller,
                 jobs,
-                acts(drivers.telling(jobs::add)).erase(caller, request, name),
+                procedure(() -> acts(drivers.telling(jobs::add)).erase(caller, request, name)),
                 () -> erase(caller, request, name));
     }
 
@@ -405,6 +406,10 @@ final class Coordinator implements Service {
     /** Goes on, on the loop, once the ledger is known to be current. */
     private <T> CompletableFuture<T> current(Supplier<CompletableFuture<T>> step) {
         return log.barrier().thenCompose(current -> onLoop(step));
+    }
+
+    private <T> CompletableFuture<T> procedure(Supplier<T> body) {
+        return environment.procedures().call(body);
     }
 
     private <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> step) {

@@ -1,5 +1,7 @@
 package shardproof.control;
 
+import static shardproof.control.runtime.Procedures.await;
+
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
 import java.io.IOException;
@@ -19,7 +21,6 @@ import shardproof.common.BadInputException;
 import shardproof.control.custody.export.JobExport;
 import shardproof.control.custody.export.Transfers;
 import shardproof.control.runtime.Appender;
-import shardproof.control.runtime.Futures;
 import shardproof.control.service.HeapBudget;
 import shardproof.job.Job;
 import shardproof.job.ShardSet;
@@ -36,35 +37,36 @@ import shardproof.rules.custody.FormerBundle;
 import shardproof.rules.custody.RestoreRule;
 import shardproof.task.JobContext;
 
-/** Brings a bundle's job into the ledger. Used only on the leader's loop. */
+/** Brings a bundle's job into the ledger. Used only by a procedure. */
 record Imports(Intake intake) {
     /** {@code name} is that of the request, if its sender gave it one. */
-    CompletableFuture<Reply.Imported> restore(Caller caller, Request.Import request, @Nullable String name) {
-        return intake.offLoop(() -> verified(request.secret())).thenCompose(export -> {
-            Job job = export.job();
-            JobState before = intake.ledger().find(job.name());
-            if (before != null
-                    && !before.custody().open().isEmpty()
-                    && export.shards().isEmpty()
-                    && intake.ledger().answerTo(name) == null) {
-                throw new BadInputException(
-                        "the export has no obligation, so it may not replace the job " + job.name());
-            }
-            return intake.holdingRoomFor(
-                            job,
-                            () -> intake.admit(job, export.map())
-                                    .thenCompose(
-                                            admitted -> before == null ? Futures.done() : recallShelvedActs(before))
-                                    .thenCompose(recalled -> intake.offLoop(() -> {
-                                        keepKeys(request.temporary() ? null : before);
-                                        return besideKept(export, owedBy(export, request.temporary()));
-                                    }))
-                                    .thenCompose(owed -> commit(caller, export, owed, request, name)))
-                    .thenCompose(outcome -> intake.removals()
-                            .sweep(job.name(), before != null && !before.runs().isEmpty())
-                            .thenRun(() -> requireNoFork(outcome.shards())))
-                    .thenApply(done -> new Reply.Imported(job, export.shards()));
-        });
+    Reply.Imported restore(Caller caller, Request.Import request, @Nullable String name) {
+        JobExport export = await(intake.offLoop(() -> verified(request.secret())));
+        Job job = export.job();
+        JobState before = intake.ledger().find(job.name());
+        if (before != null
+                && !before.custody().open().isEmpty()
+                && export.shards().isEmpty()
+                && intake.ledger().answerTo(name) == null) {
+            throw new BadInputException("the export has no obligation, so it may not replace the job " + job.name());
+        }
+        Outcome outcome = await(intake.holdingRoomFor(
+                job,
+                () -> intake.environment().procedures().call(() -> {
+                    await(intake.admit(job, export.map()));
+                    if (before != null) {
+                        recallShelvedActs(before);
+                    }
+                    Custody owed = await(intake.offLoop(() -> {
+                        keepKeys(request.temporary() ? null : before);
+                        return besideKept(export, owedBy(export, request.temporary()));
+                    }));
+                    return await(commit(caller, export, owed, request, name));
+                })));
+        await(intake.removals()
+                .sweep(job.name(), before != null && !before.runs().isEmpty()));
+        requireNoFork(outcome.shards());
+        return new Reply.Imported(job, export.shards());
     }
 
     /** The export's own id is not used: an id names a folder of the work store that will be emptied. */
@@ -133,17 +135,13 @@ record Imports(Intake intake) {
     }
 
     /** Before format 10, only the volumes had the ids of shelved acts. */
-    private CompletableFuture<Void> recallShelvedActs(JobState kept) {
+    private void recallShelvedActs(JobState kept) {
         Custody custody = kept.custody();
-        return intake.offLoop(() -> shelvedIds(custody))
-                .thenCompose(ids -> custody.actIds().containsAll(ids)
-                        ? Futures.done()
-                        : intake.append(new ErasureCommand.ShelveActs(
-                                        kept.job().name(),
-                                        ids,
-                                        Set.of(),
-                                        custody.actVolumes().getLast()))
-                                .thenRun(() -> {}));
+        Set<String> ids = await(intake.offLoop(() -> shelvedIds(custody)));
+        if (!custody.actIds().containsAll(ids)) {
+            await(intake.append(new ErasureCommand.ShelveActs(
+                    kept.job().name(), ids, Set.of(), custody.actVolumes().getLast())));
+        }
     }
 
     private Set<String> shelvedIds(Custody custody) {

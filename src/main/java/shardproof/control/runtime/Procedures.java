@@ -70,7 +70,10 @@ public final class Procedures {
         await(future.handle((_, _) -> true));
     }
 
-    /** Frees the threads of the procedures that still wait, which never complete. The loop must have stopped for good. */
+    /**
+     * Frees the threads of the procedures that still wait, which never complete. The loop must have stopped for good. Their
+     * {@code finally} blocks run, and so must not write to a store or the log.
+     */
     public void abandon() {
         abandoned = true;
         List.copyOf(unfinished).forEach(Procedure::resume);

@@ -101,7 +101,7 @@ public final class AuditStage {
         unread = null;
         try {
             vanished = anyWhole ? await(new VanishedSources(kept()).find(session, sides.listing())) : Map.of();
-            Examination found = await(look(sides, await(proofs)));
+            Examination found = look(sides, await(proofs));
             seen = isAnyWithdrawn(found.custody()) ? null : found;
         } catch (TaskFailedException failure) {
             if (failure.trouble() instanceof Result.Refused refused && !LiveArchive.fileVanished(refused)) {
@@ -130,7 +130,7 @@ public final class AuditStage {
         }
     }
 
-    private CompletableFuture<Examination> look(ScanStage sides, ArchiveProofs proofs) {
+    private Examination look(ScanStage sides, ArchiveProofs proofs) {
         Custody custody = sides.listing().state().custody();
         List<Integer> owing = audits.stream()
                 .flatMap(run -> shardsOf(run, custody).stream())

@@ -1,6 +1,7 @@
 package shardproof.control.custody.audit;
 
 import static java.util.Objects.requireNonNull;
+import static shardproof.control.runtime.Procedures.await;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
@@ -10,7 +11,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,26 +59,17 @@ final class Examination {
      * @param mayRepeat whether a file that changes before the store is asked about it fails this, so that another round
      *     asks again. Otherwise the store counts as one that does not tell.
      */
-    static CompletableFuture<Examination> of(
+    static Examination of(
             ScanStage sides, ArchiveProofs proofs, List<Integer> shards, ArchiveExpiry store, boolean mayRepeat) {
         if (!sides.coverage(proofs.archive()).isComplete(0)) {
             throw new TaskFailedException(Result.Refused.of(Judge.NOT_COVERED));
         }
-        return proofs.search(shards).thenCompose(found -> {
-            var examined = new Examination(sides, proofs, found);
-            return examined.askExpiry(store, mayRepeat)
-                    .thenCompose(asked -> examined.findAliases())
-                    .thenCompose(asked -> TenantAudit.of(
-                            ScannedArchive.of(sides, proofs.archive()),
-                            found.values().stream()
-                                    .map(ArchiveProofs.Found::rows)
-                                    .toList()))
-                    .thenAccept(counted -> examined.tenants = counted)
-                    .thenCompose(
-                            done -> sides.failures().watch(FormerActs.doubtful(sides.session(), examined.custody())))
-                    .thenCompose(examined::keepUnanswered)
-                    .thenApply(done -> examined);
-        });
+        var examined = new Examination(sides, proofs, await(proofs.search(shards)));
+        examined.askExpiry(store, mayRepeat);
+        examined.findAliases();
+        examined.countTenants();
+        examined.findDoubts();
+        return examined;
     }
 
     /** The obligations as they were when the round began. */
@@ -137,38 +128,41 @@ final class Examination {
                 .withoutHomes();
     }
 
-    private CompletableFuture<Void> keepUnanswered(List<DoubtfulAct> all) {
-        List<DoubtfulAct> acts = all.stream()
-                .map(act -> act.of(owed -> found.containsKey(owed.shard())))
-                .toList();
-        return new UndoubtedHeirs(sides.session(), custody())
-                .unproved(acts.stream().filter(DoubtfulAct::isOfVerdicts).toList(), sides, proofs.archive())
-                .thenAccept(unproved -> doubtful = acts.stream()
-                        .map(act -> act.of(owed -> !act.isOfVerdicts() || unproved.contains(owed.id())))
-                        .toList());
+    private void countTenants() {
+        List<OwedRows> rows =
+                found.values().stream().map(ArchiveProofs.Found::rows).toList();
+        tenants = await(TenantAudit.of(ScannedArchive.of(sides, proofs.archive()), rows));
     }
 
-    private CompletableFuture<?> askExpiry(ArchiveExpiry store, boolean mayRepeat) {
+    private void findDoubts() {
+        List<DoubtfulAct> acts = await(sides.failures().watch(FormerActs.doubtful(sides.session(), custody()))).stream()
+                .map(act -> act.of(owed -> found.containsKey(owed.shard())))
+                .toList();
+        var unproved = await(new UndoubtedHeirs(sides.session(), custody())
+                .unproved(acts.stream().filter(DoubtfulAct::isOfVerdicts).toList(), sides, proofs.archive()));
+        doubtful = acts.stream()
+                .map(act -> act.of(owed -> !act.isOfVerdicts() || unproved.contains(owed.id())))
+                .toList();
+    }
+
+    private void askExpiry(ArchiveExpiry store, boolean mayRepeat) {
         SetMultimap<ScanStage.ArchiveNode, Integer> byNode = LinkedHashMultimap.create();
         found.forEach((shard, own) -> own.nodes().forEach(node -> byNode.put(node, shard)));
-        return Futures.each(
+        await(Futures.each(
                 byNode.keySet(),
                 node -> store.askAlone(node.sha256(), node.pages(), List.copyOf(byNode.get(node)))
                         .thenAccept(dates -> {
                             dates.first().forEach(this::keepFirst);
                             dates.untold().forEach(trouble -> noteSilence(trouble, mayRepeat));
-                        }));
+                        })));
     }
 
-    private CompletableFuture<Void> findAliases() {
-        return sides.failures()
-                .watch(new ServedSources(sides.session(), sides.listing().state())
-                        .find(Maps.transformValues(
-                                found,
-                                own -> own.nodes().stream()
-                                        .map(ScanStage.ArchiveNode::sha256)
-                                        .toList())))
-                .thenAccept(aliases::putAll);
+    private void findAliases() {
+        Map<Integer, List<String>> nodes = Maps.transformValues(
+                found,
+                own -> own.nodes().stream().map(ScanStage.ArchiveNode::sha256).toList());
+        aliases.putAll(await(sides.failures()
+                .watch(new ServedSources(sides.session(), sides.listing().state()).find(nodes))));
     }
 
     private void keepFirst(int shard, ReleaseRule.Expiring file) {

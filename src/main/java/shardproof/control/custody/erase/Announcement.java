@@ -1,6 +1,7 @@
 package shardproof.control.custody.erase;
 
 import static java.util.Objects.requireNonNull;
+import static shardproof.control.runtime.Procedures.await;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
@@ -34,62 +35,51 @@ import shardproof.task.StoredSelector;
  */
 record Announcement(ScannedArchive scanned, Selector selector, StoredSelector stored, String key, Subtraction total) {
     /** Counts the selected rows as the scanning job reads them, and holds them against the lists of the open erasures. */
-    CompletableFuture<?> examine() {
-
-        Job job = scanned.job().job();
-        return selected().thenCompose(selected -> {
-            scanned.sides()
-                    .failures()
-                    .requireNoneLost(
-                            selected.lost().contains(stored.erasure())
-                                    ? List.of(requireNonNull(stored.sha256()))
-                                    : List.of());
-            total.counts.add(partOf(selected.selected()));
-            if (!selected.left().isEmpty()) {
-                total.left.add(partOf(selected.left()));
-                total.sharers.add(job.name());
-            }
-            total.exceeded.addAll(selected.exceeded());
-            return scanned.search()
-                    .pending()
-                    .thenCompose(pending ->
-                            Futures.each(scanned.open().all(), open -> holdAgainst(open, selected, pending)));
-        });
+    void examine() {
+        SelectedSums selected = selected();
+        if (selected.lost().contains(stored.erasure())) {
+            scanned.sides().failures().requireNoneLost(List.of(requireNonNull(stored.sha256())));
+        }
+        total.counts.add(partOf(selected.selected()));
+        if (!selected.left().isEmpty()) {
+            total.left.add(partOf(selected.left()));
+            total.sharers.add(scanned.job().job().name());
+        }
+        total.exceeded.addAll(selected.exceeded());
+        SelectedSums pending = await(scanned.search().pending());
+        await(Futures.each(scanned.open().all(), open -> holdAgainst(open, selected, pending)));
     }
 
     /** Adds the selected rows of this archive to the list, unless the erasure will not be recorded. */
-    CompletableFuture<Void> list() {
-        return !total.isToBeRecorded() || (total.left.isEmpty() && total.obligations.isEmpty())
-                ? Futures.done()
-                : new RowLists(scanned)
-                        .of(stored, key)
-                        .thenAccept(own -> total.list = total.list == null ? own : total.list.plus(own));
+    void list() {
+        if (total.isToBeRecorded() && !(total.left.isEmpty() && total.obligations.isEmpty())) {
+            ErasedList own = await(new RowLists(scanned).of(stored, key));
+            total.list = total.list == null ? own : total.list.plus(own);
+        }
     }
 
     /** For the obligations of a job that names this archive, or a part of it. */
-    CompletableFuture<Void> subtractOwn(JobState job) {
+    void subtractOwn(JobState job) {
         Custody custody = job.custody();
         Predicate<Obligation> moved =
                 MoveRule.hasLeft(job.job(), scanned.session().ledger.custodies());
         // Rows that the job has never been seen to hold here are lost too, as its audit says.
-        return subtract(custody, moved.negate(), _ -> true);
+        subtract(custody, moved.negate(), _ -> true);
     }
 
     /** For those of forgotten jobs, and of jobs whose archives have been released into this one. */
-    CompletableFuture<Void> subtractGuests() {
+    void subtractGuests() {
         Ledger ledger = scanned.session().ledger;
         Home archive = scanned.job().home(null);
         Stream<Custody> elsewhere = ledger.others(scanned.job().job().name()).stream()
                 .filter(other -> !other.home(null).hasFolderOf(archive))
                 .map(JobState::custody);
-        return Futures.inTurn(
-                Stream.concat(elsewhere, Stream.of(ledger.custodies().getLast()))
-                        .toList(),
-                custody -> subtract(
-                        custody,
-                        owed -> archive.holds(owed.home()),
-                        // A forgotten job may have left no digest, and nothing can be subtracted from that.
-                        owed -> owed.digest() != null));
+        for (Custody custody : Stream.concat(
+                        elsewhere, Stream.of(ledger.custodies().getLast()))
+                .toList()) {
+            // A forgotten job may have left no digest, and nothing can be subtracted from that.
+            subtract(custody, owed -> archive.holds(owed.home()), owed -> owed.digest() != null);
+        }
     }
 
     /** Whether a later look shows no fewer selected rows. It may show more, since a live archive keeps gaining some. */
@@ -103,24 +93,16 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
     }
 
     /** A wrong hash would stay in the remainders, and every later audit would miss rows, so two reads must agree. */
-    private CompletableFuture<SelectedSums> selected() {
-        CompletableFuture<SelectedSums> first = scanned.search().selectedAnew(stored);
-        return total.dryRun
-                ? first
-                : first.thenCompose(one -> scanned.again()
-                        .search()
-                        .selectedAnew(stored)
-                        .thenCompose(other -> {
-                            List<Integer> wrong = Sets.union(
-                                            one.changes().keySet(),
-                                            other.changes().keySet())
-                                    .stream()
-                                    .filter(shard -> !one.changeOf(shard).equals(other.changeOf(shard)))
-                                    .toList();
-                            return wrong.isEmpty()
-                                    ? first
-                                    : scanned.session().disputes.startAgain(wrong);
-                        }));
+    private SelectedSums selected() {
+        SelectedSums one = await(scanned.search().selectedAnew(stored));
+        if (total.dryRun) {
+            return one;
+        }
+        SelectedSums other = await(scanned.again().search().selectedAnew(stored));
+        List<Integer> wrong = Sets.union(one.changes().keySet(), other.changes().keySet()).stream()
+                .filter(shard -> !one.changeOf(shard).equals(other.changeOf(shard)))
+                .toList();
+        return wrong.isEmpty() ? one : await(scanned.session().disputes.<SelectedSums>startAgain(wrong));
     }
 
     private SelectedCount.Part partOf(Map<String, Long> byErasure) {
@@ -158,36 +140,31 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
     }
 
     /** Looks for the {@code sought} obligations, and refuses if one that is {@code expected} here is not found. */
-    private CompletableFuture<Void> subtract(
-            Custody custody, Predicate<Obligation> sought, Predicate<Obligation> expected) {
+    private void subtract(Custody custody, Predicate<Obligation> sought, Predicate<Obligation> expected) {
         ErasedRows rows = scanned.search(custody);
         List<Obligation> open = custody.open().stream()
                 .filter(sought)
                 .filter(owed -> !total.found.contains(owed.id()))
                 .toList();
-        return rows.find(open)
-                .thenCompose(found -> rows.subtract(found.records(), stored)
-                        .thenCompose(made -> rows.pending())
-                        .thenAccept(pending -> {
-                            List<Obligation> missing =
-                                    found.unproved().stream().filter(expected).toList();
-                            total.requireLists(scanned, Lists.transform(missing, Obligation::shard), pending);
-                            refuse(missing);
-                            open.forEach(owed -> total.found.add(owed.id()));
-                            found.unproved().forEach(owed -> total.found.remove(owed.id()));
-                            if (found.hasRows()) {
-                                total.sharers.add(custody.open().getFirst().job());
-                            }
-                        }))
-                .thenRun(() -> total.reduce(
-                        custody,
-                        Lists.transform(rows.made(), ErasedRows.Made::remainder),
-                        heir -> Remainder.of(heir).erasures().contains(stored.erasure())))
-                .thenCompose(done -> total.isToBeRecorded()
-                        ? new Tallies(scanned)
-                                .ofRemainders(custody, rows.made())
-                                .thenAccept(total.tallies::putAll)
-                        : Futures.done());
+        ErasedRows.Found found = await(rows.find(open));
+        await(rows.subtract(found.records(), stored));
+        SelectedSums pending = await(rows.pending());
+
+        List<Obligation> missing = found.unproved().stream().filter(expected).toList();
+        total.requireLists(scanned, Lists.transform(missing, Obligation::shard), pending);
+        refuse(missing);
+        open.forEach(owed -> total.found.add(owed.id()));
+        found.unproved().forEach(owed -> total.found.remove(owed.id()));
+        if (found.hasRows()) {
+            total.sharers.add(custody.open().getFirst().job());
+        }
+        total.reduce(
+                custody,
+                Lists.transform(rows.made(), ErasedRows.Made::remainder),
+                heir -> Remainder.of(heir).erasures().contains(stored.erasure()));
+        if (total.isToBeRecorded()) {
+            total.tallies.putAll(await(new Tallies(scanned).ofRemainders(custody, rows.made())));
+        }
     }
 
     private void refuse(List<Obligation> unproved) {

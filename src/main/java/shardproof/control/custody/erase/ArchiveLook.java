@@ -1,6 +1,6 @@
 package shardproof.control.custody.erase;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static shardproof.control.runtime.Procedures.await;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,35 +23,35 @@ import shardproof.task.Result;
  */
 record ArchiveLook(Session session, ChangeDetector detector, Housekeeping housekeeping, String caller) {
     /** Reads only the files that have changed. Results that it does not use are kept only for others than the {@code owners}. */
-    CompletableFuture<ScannedArchive> scan(ListingSnapshot listing, List<Integer> owners) {
-        return housekeeping
-                .plan(listing, owners)
-                .thenCompose(planned -> ArchiveFolder.require(session, listing))
-                .thenCompose(there -> ScannedArchive.of(session, listing));
+    ScannedArchive scan(ListingSnapshot listing, List<Integer> owners) {
+        await(housekeeping.plan(listing, owners));
+        await(ArchiveFolder.require(session, listing));
+        return await(ScannedArchive.of(session, listing));
     }
 
-    CompletableFuture<ListingSnapshot> list() {
-        return detector.listAndRecord(List.of(FileRole.ARCHIVE), new ChangeDetector.Scope(false, true), caller);
+    ListingSnapshot list() {
+        return await(detector.listAndRecord(List.of(FileRole.ARCHIVE), new ChangeDetector.Scope(false, true), caller));
     }
 
     /** What {@code step} makes of a second look, or {@code unchanged} if that shows the same files. A table's snapshot needs none. */
-    <T> CompletableFuture<T> again(
-            ScannedArchive first, T unchanged, Function<ScannedArchive, CompletableFuture<T>> step) {
+    <T> T again(ScannedArchive first, T unchanged, Function<ScannedArchive, T> step) {
         ListingSnapshot before = first.sides().listing();
-        return before.tableSnapshot() != null
-                ? completedFuture(unchanged)
-                : list().thenCompose(now -> now.digest(FileRole.ARCHIVE).equals(before.digest(FileRole.ARCHIVE))
-                        ? completedFuture(unchanged)
-                        : scan(now, List.of(FileRole.ARCHIVE)).thenCompose(second -> second.watch(step.apply(second))));
+        if (before.tableSnapshot() != null) {
+            return unchanged;
+        }
+        ListingSnapshot now = list();
+        if (now.digest(FileRole.ARCHIVE).equals(before.digest(FileRole.ARCHIVE))) {
+            return unchanged;
+        }
+        ScannedArchive second = scan(now, List.of(FileRole.ARCHIVE));
+        return second.watch(() -> step.apply(second));
     }
 
     /** Fails, so that the act starts again, if the files have changed and do not pass the test. */
-    CompletableFuture<Void> confirm(ScannedArchive first, Function<ScannedArchive, CompletableFuture<Boolean>> test) {
-        return again(first, true, test).thenAccept(confirmed -> {
-            if (!confirmed) {
-                throw new TaskFailedException(Result.Refused.of(
-                        new Refusal(Code.FILE_CHANGED, "the archive has changed while it was listed")));
-            }
-        });
+    void confirm(ScannedArchive first, Function<ScannedArchive, CompletableFuture<Boolean>> test) {
+        if (!again(first, true, second -> await(test.apply(second)))) {
+            throw new TaskFailedException(
+                    Result.Refused.of(new Refusal(Code.FILE_CHANGED, "the archive has changed while it was listed")));
+        }
     }
 }

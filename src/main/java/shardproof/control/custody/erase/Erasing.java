@@ -2,7 +2,7 @@ package shardproof.control.custody.erase;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static shardproof.control.runtime.Procedures.await;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Caller;
@@ -31,7 +30,6 @@ import shardproof.control.listing.Housekeeping;
 import shardproof.control.listing.LiveArchive;
 import shardproof.control.runtime.Alarms;
 import shardproof.control.runtime.Environment;
-import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.Precedence;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.service.EvidenceRemoval;
@@ -58,7 +56,7 @@ import shardproof.task.StoredSelector;
 
 /**
  * Serves {@code erase}. Each job that shares the archive looks for its own obligations, since only its scans know which
- * files have changed. One entry then records the remainders of all. Used only on the leader's loop.
+ * files have changed. One entry then records the remainders of all. Used only by a procedure.
  */
 public record Erasing(
         Environment environment, Ledger ledger, ArchiveTurns turns, Alarms alarms, Precedence precedence) {
@@ -68,9 +66,36 @@ public record Erasing(
     private static final int SWEEP_TICKS = 10 * Environment.TICKS_PER_SECOND;
 
     /** Records the erasure under this id. The request's job must be kept. */
-    public CompletableFuture<Reply.Acted> erase(Caller caller, Request.Erase request, String id) {
+    public Reply.Acted erase(Caller caller, Request.Erase request, String id) {
         Precedence.Ticket ticket = precedence.ticket(caller.left());
-        return attempt(caller, request, id, ticket, 1).whenComplete((_, _) -> ticket.end());
+        try {
+            int failures = 0;
+            while (true) {
+                Optional<Reply.Acted> known = knownAnswer(request, id);
+                if (known.isPresent()) {
+                    return known.get();
+                }
+                if (failures == MAX_ATTEMPTS) {
+                    throw new UnavailableException(
+                            "the archive or its obligations keep changing, so nothing is recorded; pause its writers, and try again");
+                }
+                var total = new Subtraction(request.dryRun());
+                Optional<Reply.Acted> answer = attempt(caller, request, id, total);
+                if (answer.isPresent()) {
+                    return answer.get();
+                }
+                boolean hasPrecedence = total.submitted && ticket.overtaken();
+                failures += hasPrecedence ? 0 : 1;
+            }
+        } finally {
+            ticket.end();
+        }
+    }
+
+    private Optional<Reply.Acted> knownAnswer(Request.Erase request, String id) {
+        return await(new EarlierActs(environment, ledger)
+                        .answer(id, request.job().name()))
+                .or(() -> Optional.ofNullable(refusalOfJobFile(request)).map(Reply.Acted::refused));
     }
 
     private @Nullable Refusal refusalOfJobFile(Request.Erase request) {
@@ -88,71 +113,62 @@ public record Erasing(
     }
 
     /** Makes again the remainders of other open erasures that a withdrawal has dropped. It warns of each job for which that fails. */
-    public CompletableFuture<List<String>> catchUp(Caller caller, String withdrawal) {
+    public List<String> catchUp(Caller caller, String withdrawal) {
+        List<String> jobs = ledger.states().stream()
+                .filter(job -> !job.temporary()
+                        && !job.custody().erasures().isEmpty()
+                        && job.custody().act(withdrawal) != null)
+                .map(job -> job.job().name())
+                .toList();
         List<String> warnings = new ArrayList<>();
-        return Futures.inTurn(
-                        ledger.states().stream()
-                                .filter(job -> !job.temporary()
-                                        && !job.custody().erasures().isEmpty()
-                                        && job.custody().act(withdrawal) != null)
-                                .map(job -> job.job().name())
-                                .toList(),
-                        job -> upkeep(job, caller, 1).exceptionally(_ -> {
-                            warnings.add(
-                                    "The archive of the job " + job
-                                            + " could not be read. Audit that job before you carry out its other open erasures.");
-                            return null;
-                        }))
-                .thenApply(done -> warnings);
-    }
-
-    private CompletableFuture<Void> upkeep(String job, Caller caller, int attempt) {
-        CompletableFuture<Void> look = look(job, caller, true, (_, _) -> Futures.done());
-        return look.exceptionallyCompose(failure ->
-                attempt < MAX_ATTEMPTS && answerTo(failure).isEmpty() ? upkeep(job, caller, attempt + 1) : look);
-    }
-
-    private CompletableFuture<Reply.Acted> attempt(
-            Caller caller, Request.Erase request, String id, Precedence.Ticket ticket, int attempt) {
-
-        return new EarlierActs(environment, ledger)
-                .answer(id, request.job().name())
-                .thenCompose(earlier -> earlier.map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> attemptAnew(caller, request, id, ticket, attempt)));
-    }
-
-    private CompletableFuture<Reply.Acted> attemptAnew(
-            Caller caller, Request.Erase request, String id, Precedence.Ticket ticket, int attempt) {
-        Refusal otherJob = refusalOfJobFile(request);
-        if (otherJob != null) {
-            return completedFuture(Reply.Acted.refused(otherJob));
+        for (String job : jobs) {
+            try {
+                upkeep(job, caller);
+            } catch (RuntimeException _) {
+                warnings.add("The archive of the job " + job
+                        + " could not be read. Audit that job before you carry out its other open erasures.");
+            }
         }
-        if (attempt > MAX_ATTEMPTS) {
-            throw new UnavailableException(
-                    "the archive or its obligations keep changing, so nothing is recorded; pause its writers, and try again");
+        return warnings;
+    }
+
+    private void upkeep(String job, Caller caller) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                look(job, caller, true, Step.NONE);
+                return;
+            } catch (TaskFailedException failure) {
+                if (attempt == MAX_ATTEMPTS || answerTo(failure).isPresent()) {
+                    throw failure;
+                }
+            }
         }
+    }
+
+    /** Empty if another attempt may do better. */
+    private Optional<Reply.Acted> attempt(Caller caller, Request.Erase request, String id, Subtraction total) {
         var log = new ErasureLog(turns.session(request.job().name()));
-        var total = new Subtraction(request.dryRun());
         String folder = ErasureLog.newFolder(environment);
         ErasureJobs jobs = request.gone() ? null : ErasureJobs.of(ledger, request, environment.randomId());
         Refusal refusal = refusalOf(request, jobs);
         if (refusal != null) {
-            return completedFuture(Reply.Acted.refused(refusal));
+            return Optional.of(Reply.Acted.refused(refusal));
         }
         total.jobs.addAll(jobs == null ? List.of(request.job().name()) : jobs.names());
-        CompletableFuture<Optional<Reply.Acted>> answer = (jobs == null
-                        ? accept(caller, request, total)
-                        : announce(caller, jobs, id, folder, total))
-                .thenCompose(done -> record(caller, request, id, total))
-                .exceptionally(Erasing::answerTo);
-        return answer.handle((_, _) -> true)
-                .thenCompose(ended -> sweep(log, folder))
-                .thenCompose(swept -> answer)
-                .thenCompose(acted -> acted.map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> {
-                            boolean hasPrecedence = total.submitted && ticket.overtaken();
-                            return attempt(caller, request, id, ticket, hasPrecedence ? attempt : attempt + 1);
-                        }));
+        Optional<Reply.Acted> answer;
+        try {
+            if (jobs == null) {
+                accept(caller, request, total);
+            } else {
+                announce(caller, jobs, id, folder, total);
+            }
+            answer = record(caller, request, id, total);
+        } catch (RuntimeException failure) {
+            await(sweep(log, folder));
+            return answerTo(failure);
+        }
+        await(sweep(log, folder));
+        return answer;
     }
 
     /** Deletes the selected values. It completes after the first try, but keeps trying. */
@@ -195,103 +211,104 @@ public record Erasing(
         return Optional.of(Reply.Acted.refused(refusal));
     }
 
-    private CompletableFuture<Void> accept(Caller caller, Request.Erase request, Subtraction total) {
+    private void accept(Caller caller, Request.Erase request, Subtraction total) {
         Selection selection = request.selection();
-        return look(request.job().name(), caller, !request.dryRun(), (scanned, look) -> {
+        look(request.job().name(), caller, !request.dryRun(), (scanned, look) -> {
             total.fence = scanned.fence();
             List<String> tenants = selection == null ? List.of() : Lists.transform(selection.lines(), List::getFirst);
-            CompletableFuture<?> relisted = request.dryRun()
-                    ? Futures.done()
-                    : new RowLists(scanned).accepting(request.shards(), tenants).thenAccept(total.relisted::addAll);
-            return relisted.thenCompose(done -> Acceptance.of(scanned, total)).thenCompose(acceptance -> {
-                if (selection == null) {
-                    return acceptance
-                            .ofShards(request.shards())
-                            .thenCompose(taken -> look.confirm(scanned, acceptance::areShardsBorneOutBy));
-                }
-                return acceptance
-                        .ofTenants(tenants)
-                        .thenCompose(taken ->
-                                look.confirm(scanned, later -> acceptance.areTenantsBorneOutBy(later, tenants)));
-            });
+            if (!request.dryRun()) {
+                total.relisted.addAll(await(new RowLists(scanned).accepting(request.shards(), tenants)));
+            }
+            Acceptance acceptance = await(Acceptance.of(scanned, total));
+            if (selection == null) {
+                await(acceptance.ofShards(request.shards()));
+                look.confirm(scanned, acceptance::areShardsBorneOutBy);
+            } else {
+                await(acceptance.ofTenants(tenants));
+                look.confirm(scanned, later -> acceptance.areTenantsBorneOutBy(later, tenants));
+            }
         });
     }
 
-    private CompletableFuture<Void> announce(
-            Caller caller, ErasureJobs named, String id, String folder, Subtraction total) {
+    private void announce(Caller caller, ErasureJobs named, String id, String folder, Subtraction total) {
         List<String> jobs = named.names();
         Session session = turns.session(jobs.getFirst());
         Selector selector = named.selector();
         String key = session.state().context().hashKey();
         // Closing an erasure moves the fence, so all jobs do that before any subtracts.
-        return Futures.inTurn(
-                        total.dryRun || jobs.size() == 1 ? List.of() : jobs,
-                        job -> ledger.hasOpenErasures()
-                                ? ifUnreadable(look(job, caller, true, (_, _) -> Futures.done()), Futures::done)
-                                : Futures.done())
-                .thenCompose(
-                        tidied -> session.offLoop(() -> selector.selection().fingerprint(key)))
-                .thenAccept(fingerprint -> total.request = fingerprint)
-                .thenCompose(hashed -> new ErasureLog(session).stage(id, folder, selector))
-                .thenCompose(stored -> subtract(named, caller, !total.dryRun && jobs.size() == 1, scanned -> {
-                    total.fence = Math.min(total.fence, scanned.fence());
-                    return new Announcement(scanned, selector, stored, key, total);
-                }));
-    }
-
-    /** The first job also reads for the obligations of a job that cannot read their common files. */
-    private CompletableFuture<Void> subtract(
-            ErasureJobs jobs, Caller caller, boolean upkeep, Function<ScannedArchive, Announcement> announce) {
-        String first = jobs.names().getFirst();
-        return Futures.inTurn(jobs.all().stream().filter(job -> !isVacated(job)).toList(), job -> {
-            String name = job.job().name();
-            Step step = (scanned, look) -> {
-                Announcement each = announce.apply(scanned);
-                return each.examine()
-                        .thenCompose(examined -> each.subtractOwn(ledger.state(name)))
-                        .thenCompose(done -> each.subtractGuests())
-                        .thenCompose(done -> look.confirm(scanned, each::isBorneOutBy))
-                        .thenCompose(done -> each.list());
-            };
-            CompletableFuture<Void> own = look(name, caller, upkeep, step);
-            return name.equals(first) || !jobs.firstReadsFor(job)
-                    ? own
-                    : ifUnreadable(own, () -> look(first, caller, false, step));
+        for (String job : jobs) {
+            if (!total.dryRun && jobs.size() > 1 && ledger.hasOpenErasures()) {
+                var _ = lookIfReadable(job, caller, true, Step.NONE);
+            }
+        }
+        total.request = await(session.offLoop(() -> selector.selection().fingerprint(key)));
+        StoredSelector stored = await(new ErasureLog(session).stage(id, folder, selector));
+        subtract(named, caller, !total.dryRun && jobs.size() == 1, scanned -> {
+            total.fence = Math.min(total.fence, scanned.fence());
+            return new Announcement(scanned, selector, stored, key, total);
         });
     }
 
-    private static CompletableFuture<Void> ifUnreadable(
-            CompletableFuture<Void> look, Supplier<CompletableFuture<Void>> instead) {
-        return look.exceptionallyCompose(failure -> answerTo(failure).isPresent() ? instead.get() : look);
+    /** The first job also reads for the obligations of a job that cannot read their common files. */
+    private void subtract(
+            ErasureJobs jobs, Caller caller, boolean upkeep, Function<ScannedArchive, Announcement> announce) {
+        String first = jobs.names().getFirst();
+        for (JobState job : jobs.all().stream().filter(each -> !isVacated(each)).toList()) {
+            String name = job.job().name();
+            Step step = (scanned, look) -> {
+                Announcement each = announce.apply(scanned);
+                each.examine();
+                each.subtractOwn(ledger.state(name));
+                each.subtractGuests();
+                look.confirm(scanned, each::isBorneOutBy);
+                each.list();
+            };
+            if (name.equals(first) || !jobs.firstReadsFor(job)) {
+                look(name, caller, upkeep, step);
+            } else if (!lookIfReadable(name, caller, upkeep, step)) {
+                look(first, caller, false, step);
+            }
+        }
+    }
+
+    /** Returns false if the job is refused for what its archive holds. */
+    private boolean lookIfReadable(String job, Caller caller, boolean upkeep, Step step) {
+        try {
+            look(job, caller, upkeep, step);
+            return true;
+        } catch (TaskFailedException failure) {
+            if (answerTo(failure).isEmpty()) {
+                throw failure;
+            }
+            return false;
+        }
     }
 
     /** Empty if the jobs or their obligations have changed meanwhile, or a repeat of the request has been recorded. */
-    private CompletableFuture<Optional<Reply.Acted>> record(
-            Caller caller, Request.Erase request, String id, Subtraction total) {
+    private Optional<Reply.Acted> record(Caller caller, Request.Erase request, String id, Subtraction total) {
         if (ledger.knowsAct(id)
                 || (!request.gone()
                         && !ErasureJobs.of(ledger, request, "").names().equals(total.jobs))) {
-            return completedFuture(Optional.empty());
+            return Optional.empty();
         }
         Act repeated = repeatedBy(total);
         String job = request.job().name();
         Session session = turns.session(job);
         if (repeated != null && !hasSameJobs(repeated, request, total)) {
-            return completedFuture(Optional.of(Reply.Acted.refused(ErasureRule.otherJobs(repeated.id()))));
+            return Optional.of(Reply.Acted.refused(ErasureRule.otherJobs(repeated.id())));
         }
         if (repeated != null) {
-            return new ErasureLog(session)
-                    .noteAnswer(id)
-                    .thenApply(noted -> Optional.of(Statements.sign(Statements.signingKey(ledger), repeated)));
+            await(new ErasureLog(session).noteAnswer(id));
+            return Optional.of(Statements.sign(Statements.signingKey(ledger), repeated));
         }
         if (ledger.answerTo(id) != null) {
-            return completedFuture(Optional.of(EarlierActs.ANSWERED));
+            return Optional.of(EarlierActs.ANSWERED);
         }
         total.clashing.stream()
                 .filter(open -> !request.dryRun() || !open.equals(total.repeated()))
                 .forEach(open -> total.refusals.add(ErasureRule.sharingRedactedRows(open)));
         if (!total.refusals.isEmpty()) {
-            return completedFuture(Optional.of(Reply.Acted.refused(total.refusals.getFirst())));
+            return Optional.of(Reply.Acted.refused(total.refusals.getFirst()));
         }
         Command.Stamp stamp = environment.stamp(caller.name());
 
@@ -306,7 +323,7 @@ public record Erasing(
         Act act = counted.stating(
                 request.gone() && !total.obligations.isEmpty() ? stated.accepting(List.copyOf(total.losing)) : stated);
         if (request.dryRun()) {
-            return completedFuture(Optional.of(new Reply.Acted(null, null, Statements.record(act), null)));
+            return Optional.of(new Reply.Acted(null, null, Statements.record(act), null));
         }
         caller.requireWaiting();
         total.submitted = true;
@@ -337,44 +354,49 @@ public record Erasing(
                         : StoredSelector.unlisted(id, session.state().job(), total.unlisted),
                 stamp);
         var evidence = new EvidenceRemoval(environment, ledger, session.log, session.state());
-        return new ErasureLog(session)
-                .subtract(command, total.tallies)
-                .thenCompose(recorded -> recorded
-                        ? evidence.note()
-                                .thenCompose(noted -> new ActShelf(session).tidy())
-                                .thenCompose(tidied -> new ErasureLog(session).sweepForgotten())
-                                // A repeat of the request may have come first, and then this entry has changed nothing.
-                                .thenApply(tidied -> Optional.of(Statements.sign(
-                                                Statements.signingKey(ledger),
-                                                requireNonNullElse(ledger.findAct(id), act))
-                                        .warning(warnings)))
-                        : completedFuture(Optional.empty()));
+        var log = new ErasureLog(session);
+        if (!await(log.subtract(command, total.tallies))) {
+            return Optional.empty();
+        }
+        await(evidence.note());
+        await(new ActShelf(session).tidy());
+        await(log.sweepForgotten());
+        // A repeat of the request may have come first, and then this entry has changed nothing.
+        Act recorded = requireNonNullElse(ledger.findAct(id), act);
+        return Optional.of(
+                Statements.sign(Statements.signingKey(ledger), recorded).warning(warnings));
     }
 
     private interface Step {
-        CompletableFuture<Void> take(ScannedArchive scanned, ArchiveLook look);
+        Step NONE = (_, _) -> {};
+
+        void take(ScannedArchive scanned, ArchiveLook look);
     }
 
     /** Lists a job's archive, reads what has changed, and shows it to {@code step}, after the erasures' upkeep if that is wanted. */
-    private CompletableFuture<Void> look(String job, Caller caller, boolean upkeep, Step step) {
-        return turns.take(job, (session, detector) -> {
-            var housekeeping = new Housekeeping(session);
-            // The results of a shard whose source is still to be released are needed for its repairs.
-            List<Integer> owners = Stream.concat(
-                            session.job.shards().stream()
-                                    .filter(shard ->
-                                            session.state().shard(shard).sourceIsReleased()),
-                            Stream.of(FileRole.ARCHIVE))
-                    .toList();
-            var look = new ArchiveLook(session, detector, housekeeping, caller.name());
-            return look.list()
-                    .thenCompose(listing -> look.scan(listing, owners))
-                    .thenCompose(
-                            scanned -> scanned.watch((upkeep ? new ErasureUpkeep(scanned, look).run() : Futures.done())
-                                    .thenCompose(done -> scanned.withAllErasures())
-                                    .thenCompose(now -> step.take(now, look))))
-                    .thenCompose(done -> detector.betweenListings(housekeeping::clear));
-        });
+    private void look(String job, Caller caller, boolean upkeep, Step step) {
+        await(turns.take(
+                job,
+                (session, detector) -> environment.procedures().run(() -> {
+                    var housekeeping = new Housekeeping(session);
+                    // The results of a shard whose source is still to be released are needed for its repairs.
+                    List<Integer> owners = Stream.concat(
+                                    session.job.shards().stream()
+                                            .filter(shard ->
+                                                    session.state().shard(shard).sourceIsReleased()),
+                                    Stream.of(FileRole.ARCHIVE))
+                            .toList();
+                    var look = new ArchiveLook(session, detector, housekeeping, caller.name());
+                    ScannedArchive scanned = look.scan(look.list(), owners);
+                    scanned.watch(() -> {
+                        if (upkeep) {
+                            new ErasureUpkeep(scanned, look).run();
+                        }
+                        step.take(await(scanned.withAllErasures()), look);
+                        return true;
+                    });
+                    await(detector.betweenListings(housekeeping::clear));
+                })));
     }
 
     /** The act of an open erasure that has the same selection. A twin of it would outlive its withdrawal. */

@@ -1,6 +1,7 @@
 package shardproof.control.custody.erase;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static shardproof.control.runtime.Procedures.await;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -16,7 +17,7 @@ import shardproof.control.custody.proof.ScannedArchive;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.Housekeeping;
 import shardproof.control.runtime.Futures;
-import shardproof.control.runtime.TaskFailures;
+import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.scans.ListingSnapshot;
 import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
@@ -43,8 +44,8 @@ public final class ErasureUpkeep {
         rows = scanned.search();
     }
 
-    /** For the end of a run. Whatever goes wrong is left to the next one. */
-    public static CompletableFuture<?> after(
+    /** For the end of a run. */
+    public static void after(
             Session session,
             ChangeDetector detector,
             ListingSnapshot listing,
@@ -53,31 +54,35 @@ public final class ErasureUpkeep {
         var look = new ArchiveLook(session, detector, housekeeping, caller);
         JobState job = session.state();
         List<Provable> topUps = TopUpTallies.uncounted(job);
-        return job.temporary() || (topUps.isEmpty() && !session.ledger.hasOpenErasures())
-                ? Futures.done()
-                : TaskFailures.succeeds(look.scan(listing, List.of(FileRole.ARCHIVE))
-                        .thenCompose(scanned -> scanned.watch(TopUpTallies.count(scanned, topUps)
-                                .thenCompose(counted ->
-                                        topUps.isEmpty() ? completedFuture(scanned) : scanned.withAllErasures())
-                                .thenCompose(now -> new ErasureUpkeep(now, look).run()))));
+        if (job.temporary() || (topUps.isEmpty() && !session.ledger.hasOpenErasures())) {
+            return;
+        }
+        try {
+            ScannedArchive scanned = look.scan(listing, List.of(FileRole.ARCHIVE));
+            scanned.watch(() -> {
+                await(TopUpTallies.count(scanned, topUps));
+                new ErasureUpkeep(topUps.isEmpty() ? scanned : await(scanned.withAllErasures()), look).run();
+                return true;
+            });
+        } catch (TaskFailedException _) {
+            // The next run tries again.
+        }
     }
 
-    CompletableFuture<Void> run() {
+    void run() {
         if (scanned.open().all().isEmpty()) {
-            return Futures.done();
+            return;
         }
         var log = new ErasureLog(scanned.session());
-        return find().thenCompose(found -> rows.pending()
-                        .thenCompose(pending -> record(rows.made(), log)
-                                .thenCompose(recorded -> new MissingTallies(scanned).count(found, pending))
-                                .thenCompose(counted -> readAgain(finished(found, pending)))
-                                .thenCompose(this::confirmed)
-                                .thenCompose(
-                                        finished -> Futures.each(seenWhole(found), job -> note(job, found, finished))
-                                                .thenCompose(notes -> log.finish(notes, finished)))
-                                .thenCompose(done -> new RowLists(scanned).upgrade(open -> isAllThere(open, found)))))
-                .thenCompose(done -> new RowLists(scanned).fold())
-                .thenRun(() -> {});
+        ErasedRows.Found found = await(find());
+        SelectedSums pending = await(rows.pending());
+        record(rows.made(), log);
+        await(new MissingTallies(scanned).count(found, pending));
+
+        Map<String, Boolean> finished = confirmed(readAgain(finished(found, pending)));
+        await(log.finish(await(Futures.each(seenWhole(found), job -> note(job, found, finished))), finished));
+        await(new RowLists(scanned).upgrade(open -> isAllThere(open, found)));
+        await(new RowLists(scanned).fold());
     }
 
     /** The job of their new home answers for the obligations that a release has moved. */
@@ -99,27 +104,23 @@ public final class ErasureUpkeep {
     }
 
     /** No digest misses a listed row that nobody owes, so one wrong hash would close its erasure. */
-    private CompletableFuture<Map<String, Boolean>> readAgain(Map<String, Boolean> finished) {
-        return !finished.containsValue(true)
-                ? completedFuture(finished)
-                : scanned.again()
-                        .search()
-                        .pending()
-                        .thenApply(again -> Maps.toMap(
-                                finished.keySet(), id -> finished.getOrDefault(id, false) && hasNoneLeft(again, id)));
+    private Map<String, Boolean> readAgain(Map<String, Boolean> finished) {
+        if (!finished.containsValue(true)) {
+            return finished;
+        }
+        SelectedSums again = await(scanned.again().search().pending());
+        return Maps.toMap(finished.keySet(), id -> finished.getOrDefault(id, false) && hasNoneLeft(again, id));
     }
 
-    private CompletableFuture<Map<String, Boolean>> confirmed(Map<String, Boolean> finished) {
-        return !finished.containsValue(true)
-                ? completedFuture(finished)
-                : look.again(scanned, finished, second -> {
-                    var upkeep = new ErasureUpkeep(second, look);
-                    return upkeep.find()
-                            .thenCombine(upkeep.rows.pending(), upkeep::finished)
-                            .thenApply(now -> Maps.toMap(
-                                    finished.keySet(),
-                                    id -> finished.getOrDefault(id, false) && now.getOrDefault(id, false)));
-                });
+    private Map<String, Boolean> confirmed(Map<String, Boolean> finished) {
+        if (!finished.containsValue(true)) {
+            return finished;
+        }
+        return look.again(scanned, finished, second -> {
+            var upkeep = new ErasureUpkeep(second, look);
+            Map<String, Boolean> now = await(upkeep.find().thenCombine(upkeep.rows.pending(), upkeep::finished));
+            return Maps.toMap(finished.keySet(), id -> finished.getOrDefault(id, false) && now.getOrDefault(id, false));
+        });
     }
 
     /** The records of another job are looked for only once an erasure is done. */
@@ -143,9 +144,9 @@ public final class ErasureUpkeep {
                 });
     }
 
-    private CompletableFuture<?> record(List<ErasedRows.Made> made, ErasureLog log) {
+    private void record(List<ErasedRows.Made> made, ErasureLog log) {
         if (made.isEmpty()) {
-            return Futures.done();
+            return;
         }
         var command = new ErasureCommand.Subtract(
                 scanned.fence(),
@@ -158,9 +159,9 @@ public final class ErasureUpkeep {
                 List.of(),
                 null,
                 scanned.session().environment.stamp(look.caller()));
-        return new Tallies(scanned)
-                .ofRemainders(scanned.open().custody(), made)
-                .thenCompose(tallies -> log.subtract(command, tallies));
+        Map<String, String> tallies =
+                await(new Tallies(scanned).ofRemainders(scanned.open().custody(), made));
+        await(log.subtract(command, tallies));
     }
 
     /** The scanned job, and those that cannot or need not look: their rows were moved into its archive, or they owe none and read it alike. */

@@ -1,11 +1,13 @@
 package shardproof.control.custody.proof;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static shardproof.control.runtime.Procedures.await;
 
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import shardproof.common.Code;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.runtime.TaskFailures;
@@ -85,6 +87,11 @@ public record ScannedArchive(ScanStage sides, ScanStage.Archive archive, OpenEra
     /** Fails as {@code step} does, but first drops the results whose objects it has missed, so that a new attempt makes them again. */
     public <T> CompletableFuture<T> watch(CompletableFuture<T> step) {
         return forgettingLosses(sides, step);
+    }
+
+    /** The same for a step of a procedure. */
+    public <T> T watch(Supplier<T> step) {
+        return await(watch(session().environment.procedures().call(step)));
     }
 
     /** See {@link ScanStage#again}. */

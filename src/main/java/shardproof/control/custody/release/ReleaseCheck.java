@@ -1,5 +1,7 @@
 package shardproof.control.custody.release;
 
+import static shardproof.control.runtime.Procedures.await;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -102,68 +104,70 @@ public final class ReleaseCheck {
             Request.Ending.checkReason(request.waive());
         }
         Patience patience = new Patience(session, caller);
-        return patience.watch(new ReleaseCheck(session, detector, request, caller.name(), patience, 1).run());
+        return patience.watch(session.environment
+                .procedures()
+                .call(new ReleaseCheck(session, detector, request, caller.name(), patience, 1)::run));
     }
 
-    private CompletableFuture<Reply.Checked> run() {
-        return FormerActs.recallDoubts(session)
-                .thenCompose(recalled -> compareDatabases())
-                .thenCompose(compared -> session.checks.after(detector.admitWorkers()
-                        .thenCompose(admitted -> manifests.replaceLostPages())
-                        .thenCompose(found -> beforeListing())))
-                .thenCompose(inspected -> {
-                    patience.require();
-                    return new ListingStep(candidates, detector).list();
-                })
-                .thenCompose(listing -> inspectFolder(listing)
-                        .thenCompose(done -> findDeletable(listing))
-                        .thenCompose(done -> custody.record(listing, this::grantable)))
-                .thenCompose(done -> GateTallies.keep(session, candidates.shards()))
-                .thenCompose(done -> databases.forgetSlices())
-                .thenCompose(done -> outcomes())
-                .thenCompose(databases::endAlarms)
-                .exceptionallyCompose(failure -> {
-                    if (TaskFailedException.of(failure) instanceof Result.Lost && attempt < MAX_ATTEMPTS) {
-                        return again();
-                    }
-                    if (TaskFailedException.of(failure) instanceof Result.Refused refused && refused.found() != null) {
-                        candidates.objectToAll(refused.found());
-                        return outcomes();
-                    }
-                    throw new UnavailableException("the stores cannot be read: "
-                            + Futures.cause(failure).getMessage());
-                });
+    private Reply.Checked run() {
+        try {
+            return check();
+        } catch (TaskFailedException failure) {
+            if (failure.trouble() instanceof Result.Lost && attempt < MAX_ATTEMPTS) {
+                patience.require();
+                return new ReleaseCheck(session, detector, request, caller, patience, attempt + 1).run();
+            }
+            if (failure.trouble() instanceof Result.Refused refused && refused.found() != null) {
+                candidates.objectToAll(refused.found());
+                return await(outcomes());
+            }
+            throw new UnavailableException("the stores cannot be read: " + failure.getMessage());
+        }
     }
 
-    private CompletableFuture<Reply.Checked> again() {
+    private Reply.Checked check() {
+        await(FormerActs.recallDoubts(session));
+        compareDatabases();
+        await(session.checks.after(session.environment.procedures().run(this::beforeListing)));
         patience.require();
-        return new ReleaseCheck(session, detector, request, caller, patience, attempt + 1).run();
+
+        ListingSnapshot listing = await(new ListingStep(candidates, detector).list());
+        inspectFolder(listing);
+        if (request.release()) {
+            await(deletable.find(
+                    passing(listing.state()).stream().map(Request.Claim::shard).toList(), listing));
+        }
+        await(custody.record(listing, this::grantable));
+        await(GateTallies.keep(session, candidates.shards()));
+        await(databases.forgetSlices());
+        return await(databases.endAlarms(await(outcomes())));
     }
 
     /** This can take hours, so it comes before all other facts. No server is read for a claim that has failed already. */
-    private CompletableFuture<?> compareDatabases() {
+    private void compareDatabases() {
         JobState state = candidates.before;
         List<Request.Claim> claims = request.claims().stream()
                 .filter(claim -> candidates.shards().contains(claim.shard()) && databases.concerns(claim.shard()))
                 .toList();
-        if (claims.isEmpty()) {
-            return Futures.done();
+        if (!claims.isEmpty()) {
+            await(detector.admitWorkers());
+            List<Integer> shards = await(session.offLoop(() -> claims.stream()
+                    .filter(claim -> presented(claim, state) == null)
+                    .map(Request.Claim::shard)
+                    .distinct()
+                    .toList()));
+            await(databases.compare(shards));
         }
-        return detector.admitWorkers()
-                .thenCompose(admitted -> session.offLoop(() -> claims.stream()
-                        .filter(claim -> presented(claim, state) == null)
-                        .map(Request.Claim::shard)
-                        .distinct()
-                        .toList()))
-                .thenCompose(databases::compare);
     }
 
-    private CompletableFuture<?> beforeListing() {
-        return CompletableFuture.allOf(
+    private void beforeListing() {
+        await(detector.admitWorkers());
+        await(manifests.replaceLostPages());
+        await(CompletableFuture.allOf(
                 manifests.inspect(),
                 custody.inspect().thenCompose(tested -> custody.prepareMoves()),
                 confirmSources(),
-                checkSignatures());
+                checkSignatures()));
     }
 
     /** A signature takes a millisecond, so the loop is left to find the answers in {@link #presented}. */
@@ -188,26 +192,19 @@ public final class ReleaseCheck {
     }
 
     /** A lost page of the archive's scans starts the check again, without the scans that name it. */
-    private CompletableFuture<?> inspectFolder(ListingSnapshot listing) {
+    private void inspectFolder(ListingSnapshot listing) {
         if (candidates.shards().isEmpty()) {
-            return Futures.done();
+            return;
         }
-        CompletableFuture<Void> inspected =
-                ArchiveFolder.objections(session, listing).thenAccept(found -> found.forEach(candidates::objectToAll));
-        return inspected.exceptionallyCompose(
-                failure -> TaskFailedException.of(failure) instanceof Result.Lost lost && attempt < MAX_ATTEMPTS
-                        ? session.forgetObjects(Set.copyOf(lost.names())).thenCompose(forgotten -> inspected)
-                        : candidates.objectIfFailed(candidates.shards(), inspected));
-    }
-
-    private CompletableFuture<?> findDeletable(ListingSnapshot listing) {
-        return request.release()
-                ? deletable.find(
-                        passing(listing.state()).stream()
-                                .map(Request.Claim::shard)
-                                .toList(),
-                        listing)
-                : Futures.done();
+        try {
+            await(ArchiveFolder.objections(session, listing)).forEach(candidates::objectToAll);
+        } catch (TaskFailedException failure) {
+            if (failure.trouble() instanceof Result.Lost lost && attempt < MAX_ATTEMPTS) {
+                await(session.forgetObjects(Set.copyOf(lost.names())));
+                throw failure;
+            }
+            await(candidates.objectIfFailed(candidates.shards(), CompletableFuture.failedFuture(failure)));
+        }
     }
 
     private List<Request.Claim> grantable() {

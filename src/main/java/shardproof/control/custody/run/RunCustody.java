@@ -92,7 +92,7 @@ public final class RunCustody implements RunHooks {
 
     @Override
     public void afterVerdicts(List<Integer> shards, ListingSnapshot listing, Housekeeping housekeeping, String caller) {
-        await(ErasureUpkeep.after(session, detector, listing, housekeeping, caller));
+        ErasureUpkeep.after(session, detector, listing, housekeeping, caller);
         await(Futures.each(shards, shard -> {
             ReleasedShard released = ReleasedShard.of(session, listing, shard);
             return released == null ? Futures.done() : released.catchUp();
