@@ -247,8 +247,8 @@
       <version>3.5.11</version>
     </dependency>
 
-    <!-- Credentials: the JDK reads X.509 certificates but cannot make them. The launcher adds these jars to the class
-         path of all but nodes, where Netty would find them and spend a tenth of the start on setting them up. -->
+    <!-- The JDK cannot make X.509 certificates, and its Ed25519 takes ten times as long. The dist profile unpacks these
+         jars into shardproof.jar. -->
     <dependency>
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcpkix-jdk18on</artifactId>
@@ -409,14 +409,17 @@
                 </configuration>
               </execution>
               <execution>
-                <id>credentials</id>
-                <phase>package</phase>
+                <id>bouncy-castle</id>
+                <phase>prepare-package</phase>
                 <goals>
-                  <goal>copy-dependencies</goal>
+                  <goal>unpack-dependencies</goal>
                 </goals>
+                <!-- Checking the jars' signatures would add a quarter of a second to each command. Netty would spend a tenth
+                     of a node's start on the provider and the PEM reader, which nothing uses (journal/many-shards.md). -->
                 <configuration>
                   <includeGroupIds>org.bouncycastle</includeGroupIds>
-                  <outputDirectory>${project.build.directory}/lib</outputDirectory>
+                  <excludes>META-INF/**,**/jce/provider/**,**/jcajce/provider/**,**/openssl/**,**/pqc/**</excludes>
+                  <outputDirectory>${project.build.outputDirectory}</outputDirectory>
                 </configuration>
               </execution>
             </executions>

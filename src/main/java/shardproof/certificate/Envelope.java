@@ -3,11 +3,10 @@ package shardproof.certificate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
-import java.security.GeneralSecurityException;
 import java.security.PublicKey;
-import java.security.Signature;
 import java.util.Base64;
 import java.util.List;
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import shardproof.common.Json;
 import shardproof.common.Sha256;
 import tools.jackson.core.JacksonException;
@@ -109,13 +108,11 @@ public final class Envelope {
     }
 
     private static boolean verifies(PublicKey key, byte[] payload, byte[] signature) {
-        try {
-            Signature verifier = Signature.getInstance(SigningKey.ALGORITHM);
-            verifier.initVerify(key);
-            verifier.update(signedBytes(payload));
-            return verifier.verify(signature);
-        } catch (GeneralSecurityException malformed) {
-            return false;
-        }
+        // The X.509 form of an Ed25519 key ends with the key itself.
+        byte[] encoded = key.getEncoded();
+        byte[] message = signedBytes(payload);
+        return signature.length == Ed25519.SIGNATURE_SIZE
+                && Ed25519.verify(
+                        signature, 0, encoded, encoded.length - Ed25519.PUBLIC_KEY_SIZE, message, 0, message.length);
     }
 }

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.security.KeyFactory;
+import java.security.Signature;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -82,6 +85,23 @@ class EnvelopeTest {
         }
         assertThat(Envelope.open(envelope, "\uFEFF" + key.publicKeyPem().replace("\n", "\r\n")))
                 .isEqualTo(CERTIFICATE.statement());
+    }
+
+    /** Earlier releases signed with the JDK, and a repeated request must still give the same text. */
+    @Test
+    void theJdkMakesTheSameSignature() throws Exception {
+        SigningKey key = SigningKey.generate();
+        String[] parts = key.encoded().split(":", -1);
+        Signature jdk = Signature.getInstance("Ed25519");
+        jdk.initSign(KeyFactory.getInstance("Ed25519")
+                .generatePrivate(new PKCS8EncodedKeySpec(Base64.getDecoder().decode(parts[1]))));
+
+        for (String statement : List.of("", "{}", "é".repeat(5000))) {
+            byte[] payload = statement.getBytes(UTF_8);
+            jdk.update(Envelope.signedBytes(payload));
+            assertThat(key.sign(statement))
+                    .isEqualTo(Envelope.text(payload, Base64.getDecoder().decode(parts[2]), jdk.sign()));
+        }
     }
 
     @Test
