@@ -77,6 +77,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 ## Verdicts and the ledger
 
 - [What voids a verdict, and what a verdict is bound to](generations.md)
+- [Rules that run in the replay](rules-in-replay.md)
 - [One home for the rules](one-home-for-the-rules.md) is **replaced in part** by [ledger-format-6.md](ledger-format-6.md).
 - [An archive that keeps taking writes](live-archive.md)
 - [Rules that span the files of a listing](rules-that-span-files.md)
@@ -202,6 +203,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Gates and tails at 120 million files](gates-and-tails-at-scale.md)
 - [A hundred jobs and a billion files in 2 GB](a-hundred-jobs.md)
 - [Commands on 10,000 shards](many-shards.md)
+- [Straight-line code on the leader](straight-line-code.md)
 - [Scanning an export that has not finished](unfinished-exports.md)
 - [An expiry rule that cost a request for each file](expiry-by-the-rules.md)
 - [Commands that cost what they touch](work-follows-the-change.md)

@@ -68,5 +68,5 @@ No other method has over 1.5%. The largest known gain is still [BLAKE3](file-has
 
 ## The cold job against 0.8.0
 
-`bench_run` timed `wide-time` (seed 73, 48 million rows, eight cores) on AMD family 25 without AVX-512, five times in turn. 0.8.0 took 169.5, 157.2, 130.3, 157.7 and 146.7 CPU s, and `8d4f4475` took 163.5, 148.2, 138.5, 156.7 and 161.4.
+A quiet machine timed `wide-time` (seed 73, 48 million rows, eight cores) on AMD family 25 without AVX-512, five times in turn. 0.8.0 took 169.5, 157.2, 130.3, 157.7 and 146.7 CPU s, and `8d4f4475` took 163.5, 148.2, 138.5, 156.7 and 161.4.
 The medians are 157.2 and 156.7, so there is no difference that this machine can show.
