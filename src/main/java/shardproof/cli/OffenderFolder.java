@@ -54,7 +54,7 @@ final class OffenderFolder implements Closeable {
         this.folder = folder;
         this.job = job;
         for (String column : job.key()) {
-            if (KeyFile.ADDED_COLUMNS.contains(Ascii.toLowerCase(column))) {
+            if (KeyFile.addedColumns(job.keysRepeat()).contains(Ascii.toLowerCase(column))) {
                 throw new BadInputException("--all adds a column named like the key's " + column
                         + "; give that another name in the job, and its own under names");
             }
@@ -95,8 +95,8 @@ final class OffenderFolder implements Closeable {
                         .toList();
         files = Math.max(1, objects.size());
         if (objects.isEmpty()) {
-            var format =
-                    new KeyFile(job.keyColumns(), Collections.nCopies(job.key().size(), ValueShape.PLAIN));
+            var format = new KeyFile(
+                    job.keyColumns(), Collections.nCopies(job.key().size(), ValueShape.PLAIN), job.keysRepeat());
             Files.write(draft(0), format.finish(), StandardOpenOption.CREATE_NEW);
         }
         Parallel.map(IntStream.range(0, objects.size()).boxed().toList(), DOWNLOADS, file -> {

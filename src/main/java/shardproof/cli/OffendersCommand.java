@@ -55,7 +55,9 @@ final class OffendersCommand extends JobCommand {
             List<String> archiveFiles,
             @Nullable List<String> columns,
             Offender.@Nullable Copy archiveCopy,
-            Offender.@Nullable Sides misplacedIn) {}
+            Offender.@Nullable Sides misplacedIn,
+            @Nullable Long sourceRows,
+            @Nullable Long archiveRows) {}
 
     @Mixin
     private final ShardOptions scope = new ShardOptions();
@@ -143,7 +145,13 @@ final class OffendersCommand extends JobCommand {
         try (Connection service = where.read()) {
             JobStatus status = service.status(job, shards);
             if (format() == Format.CSV) {
-                printCsv("shard", "kind", job.key(), "source_files", "archive_files", "columns", "archive_copy");
+                printCsv(
+                        job,
+                        "shard",
+                        "kind",
+                        job.key(),
+                        List.of("source_files", "archive_files", "columns", "archive_copy"),
+                        List.of("source_rows", "archive_rows"));
             }
             int undecided = 0;
             for (ShardStatus shard : status.shards()) {
@@ -181,25 +189,32 @@ final class OffendersCommand extends JobCommand {
                                 offender.archiveFiles(),
                                 offender.columns(),
                                 offender.archiveCopy(),
-                                offender.misplacedIn()));
+                                offender.misplacedIn(),
+                                offender.sourceRows(),
+                                offender.archiveRows()));
             case CSV ->
                 printCsv(
+                        job,
                         String.valueOf(shard),
                         offender.kind().label(),
                         job.key().stream().map(offender.key()::get).toList(),
-                        String.join(" | ", offender.sourceFiles()),
-                        String.join(" | ", offender.archiveFiles()),
-                        String.join(" | ", Objects.requireNonNullElse(offender.columns(), List.of())),
-                        offender.archiveCopy() == null
-                                ? ""
-                                : offender.archiveCopy().label());
+                        List.of(
+                                String.join(" | ", offender.sourceFiles()),
+                                String.join(" | ", offender.archiveFiles()),
+                                String.join(" | ", Objects.requireNonNullElse(offender.columns(), List.of())),
+                                offender.archiveCopy() == null
+                                        ? ""
+                                        : offender.archiveCopy().label()),
+                        List.of(String.valueOf(offender.sourceRows()), String.valueOf(offender.archiveRows())));
         }
     }
 
-    private void printCsv(String shard, String kind, List<String> key, String... rest) {
+    private void printCsv(
+            Job job, String shard, String kind, List<String> key, List<String> rest, List<String> counts) {
         List<String> cells = new ArrayList<>(List.of(shard, kind));
         cells.addAll(key);
-        cells.addAll(List.of(rest));
+        cells.addAll(rest);
+        cells.addAll(job.keysRepeat() ? counts : List.of());
         out().println(SpreadsheetCsv.line(cells));
     }
 

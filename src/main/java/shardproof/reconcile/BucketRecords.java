@@ -4,8 +4,10 @@ import static shardproof.row.Encoding.intAt;
 import static shardproof.row.Encoding.longAt;
 import static shardproof.scan.RowBatch.BUCKETS;
 
+import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.List;
 import shardproof.row.PackedKey;
 import shardproof.scan.RowBatch;
 
@@ -13,7 +15,8 @@ import shardproof.scan.RowBatch;
  * Writes every row of some buckets for the {@link FullJoin}. A record goes to the shard that the rule gives its row, so
  * that a misplaced source row meets its copy in the archive.
  *
- * <p>A list costs mostly by its bytes. So a record is one word, the low word of the row's hash, and a {@link PackedKey}.
+ * <p>A list costs mostly by its bytes. So a record is one word, the low word of the row's hash, its file, the
+ * fingerprints of its columns outside the key, and a {@link PackedKey}.
  * The first word has 40 bits of the fingerprint, the bucket, whether the row is misplaced, and the key's length. A length
  * of zero means that the length and the row's shard precede the key.
  */
@@ -24,11 +27,24 @@ public final class BucketRecords {
     private static final int MOST_LENGTH = MISPLACED - 1;
 
     private final RunWriter writer;
+    private final int[] columns;
     private final BitSet strayCells = new BitSet();
     private final PackedKey key = new PackedKey();
 
-    public BucketRecords(RunWriter writer) {
+    private String path = "";
+
+    /** The current file's number, once it has a record. */
+    private int file = -1;
+
+    /** @param columns the positions of those in which two rows of one key can differ */
+    public BucketRecords(RunWriter writer, List<Integer> columns) {
         this.writer = writer;
+        this.columns = Ints.toArray(columns);
+    }
+
+    public void beginFile(String newPath) {
+        path = newPath;
+        file = -1;
     }
 
     /** As much of a digest as records can give. */
@@ -45,6 +61,9 @@ public final class BucketRecords {
         int[] cells = batch.cells();
         long[] hashes = batch.hashes();
         long[] fingerprints = batch.keyFingerprints();
+        int[][] content = batch.columnFingerprints();
+        int fixedBytes = Long.BYTES + (1 + columns.length) * Integer.BYTES;
+        file = file >= 0 ? file : writer.name(path);
         for (int row = 0; row < batch.size(); row++) {
             batch.packKey(row, key);
             int bucket = cells[row] % BUCKETS;
@@ -52,31 +71,32 @@ public final class BucketRecords {
                     | (long) bucket << BUCKET_SHIFT
                     | (batch.misplaced(row) ? MISPLACED : 0);
             int shard = batch.ruleShard(row);
-            if (shard == cells[row] / BUCKETS && key.size() <= MOST_LENGTH) {
-                writer.append(shard, head | key.size(), Long.BYTES + key.size())
-                        .putLong(hashes[2 * row])
-                        .put(key.array(), 0, key.size());
-            } else {
-                addInFull(shard, cells[row], head, hashes[2 * row]);
+            boolean stray = shard != cells[row] / BUCKETS;
+            if (stray) {
+                strayCells.set(shard * BUCKETS + bucket);
             }
+            boolean inFull = stray || key.size() > MOST_LENGTH;
+            ByteBuffer out = writer.append(
+                            shard,
+                            inFull ? head : head | key.size(),
+                            fixedBytes + (inFull ? 2 * Integer.BYTES : 0) + key.size())
+                    .putLong(hashes[2 * row])
+                    .putInt(file);
+            for (int column : columns) {
+                out.putInt(content[row][column]);
+            }
+            if (inFull) {
+                out.putInt(key.size()).putInt(cells[row] / BUCKETS);
+            }
+            out.put(key.array(), 0, key.size());
         }
-    }
-
-    private void addInFull(int shard, int cell, long head, long hash) {
-        if (shard != cell / BUCKETS) {
-            strayCells.set(shard * BUCKETS + cell % BUCKETS);
-        }
-        writer.append(shard, head, Long.BYTES + 2 * Integer.BYTES + key.size())
-                .putLong(hash)
-                .putInt(key.size())
-                .putInt(cell / BUCKETS)
-                .put(key.array(), 0, key.size());
     }
 
     /** Steps through the records of a block. */
     static final class Cursor {
         final byte[] bytes;
         long hash;
+        int file;
         int keyOffset;
         int keyLength;
 
@@ -85,11 +105,16 @@ public final class BucketRecords {
 
         private final int blockShard;
         private final int end;
+        private final int columnBytes;
+        private final ByteBuffer columns;
+        private int columnsOffset;
         private long head;
 
-        Cursor(ByteBuffer block, int blockShard) {
+        Cursor(ByteBuffer block, int blockShard, int columnBytes) {
+            this.columnBytes = columnBytes;
             this.blockShard = blockShard;
             bytes = block.array();
+            columns = ByteBuffer.wrap(bytes);
             keyOffset = block.arrayOffset() + block.position();
             end = block.arrayOffset() + block.limit();
         }
@@ -101,13 +126,20 @@ public final class BucketRecords {
             }
             head = longAt(bytes, at);
             hash = longAt(bytes, at + Long.BYTES);
-            keyOffset = at + 2 * Long.BYTES;
+            file = intAt(bytes, at + 2 * Long.BYTES);
+            columnsOffset = at + 2 * Long.BYTES + Integer.BYTES;
+            keyOffset = columnsOffset + columnBytes;
             keyLength = (int) head & MOST_LENGTH;
             shard = blockShard;
             if (keyLength == 0) {
                 readInFull();
             }
             return true;
+        }
+
+        /** It is valid until the next call. */
+        ByteBuffer columns() {
+            return columns.limit(columnsOffset + columnBytes).position(columnsOffset);
         }
 
         boolean isIn(Slice slice) {

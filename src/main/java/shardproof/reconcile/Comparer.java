@@ -26,6 +26,7 @@ public final class Comparer {
     private final int cap;
     private final Summary source;
     private final Summary archive;
+    private final boolean keysRepeat;
 
     /** The buckets that surely hold an offending key. */
     private final List<Bucket> offending = new ArrayList<>();
@@ -45,7 +46,8 @@ public final class Comparer {
         }
     }
 
-    public Comparer(int shard, int cap, Summary source, Summary archive) {
+    public Comparer(int shard, int cap, Summary source, Summary archive, boolean keysRepeat) {
+        this.keysRepeat = keysRepeat;
         this.shard = shard;
         this.cap = cap;
         this.source = source;
@@ -174,10 +176,12 @@ public final class Comparer {
     /**
      * Whether keys of odd weight can be joined without their content. A key that then lies once on each side stays
      * undecided, so the table must be up to date, and a complete list must be unlikely to meet a shared fingerprint.
+     * Where keys may repeat, only the content gives any key its kind.
      */
     private boolean canSkipContent(DifferenceTable.Difference difference, Digest sourceTotal, Digest archiveTotal) {
         long pairs = difference.weights().size() * Math.max(sourceTotal.count(), archiveTotal.count());
-        return difference.totalWeight() == DifferenceTable.weightOf(sourceTotal.minus(archiveTotal))
+        return !keysRepeat
+                && difference.totalWeight() == DifferenceTable.weightOf(sourceTotal.minus(archiveTotal))
                 && (pairs < FEW_PAIRS || !difference.isJoinedWhole(cap));
     }
 

@@ -14,6 +14,11 @@ public record Digest(long count, long high, long low) implements Comparable<Dige
         return plus(new Digest(-other.count, ~other.high + (other.low == 0 ? 1 : 0), -other.low));
     }
 
+    /** The digest of so many copies of the same rows. */
+    Digest times(long copies) {
+        return new Digest(count * copies, high * copies + Math.unsignedMultiplyHigh(low, copies), low * copies);
+    }
+
     /** What the sum of two low halves carries into the high half. */
     static long carry(long left, long right) {
         return ((left & right) | ((left | right) & ~(left + right))) >>> 63;

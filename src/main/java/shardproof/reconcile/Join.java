@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.workstore.Ref;
 import shardproof.workstore.Scratch;
@@ -18,6 +19,8 @@ public final class Join {
 
     /** Fetching a run of so few bytes whole costs less than the further requests for its parts. */
     private static final int SMALL_RUN_BYTES = 32 << 10;
+
+    private static final int GATHERED_RUNS = 128;
 
     /** A run of records, and its side. */
     public record Input(Ref run, Side side, boolean small) {
@@ -35,7 +38,7 @@ public final class Join {
     /** A file, by the number of the input and the number that the input's records give it. */
     public record Place(int input, int file) {}
 
-    /** An offending key, in its canonical encoding. {@code columns} are those that differ if it is altered. */
+    /** An offending key, in its canonical encoding. {@code columns} are those that differ if it is altered. It has {@code counts} if keys may repeat. */
     @SuppressWarnings("ArrayRecordComponent")
     public record Offence(
             Offender.Kind kind,
@@ -44,7 +47,12 @@ public final class Join {
             boolean placesCut,
             Offender.@Nullable Sides misplacedIn,
             Offender.@Nullable Copy copy,
-            List<Integer> columns) {}
+            List<Integer> columns,
+            Offender.@Nullable Counts counts) {
+        Offence withKey(byte[] other) {
+            return new Offence(kind, other, places, placesCut, misplacedIn, copy, columns, counts);
+        }
+    }
 
     /**
      * What the joined rows add up to, to be held against what the scans found.
@@ -95,13 +103,13 @@ public final class Join {
             long shardBytes,
             Slice slice,
             int cap,
-            int columns,
+            KeyTable table,
             long budgetBytes)
             throws IOException {
         List<Scratch.Index> runs = open(scratch, inputs);
         Join join = new Join(cap, runs);
         for (Slice part : slice.split(shardBytes, budgetBytes / TABLE_OVERHEAD)) {
-            KeyTable table = new KeyTable(columns);
+
             part.read(
                     scratch,
                     runs,
@@ -109,6 +117,7 @@ public final class Join {
                     input -> block -> join.add(
                             block.content(), part, input, inputs.get(input).side() == Side.SOURCE, table));
             join.collect(table);
+            table.clear();
         }
         return join;
     }
@@ -135,23 +144,21 @@ public final class Join {
 
     /** Copies one slice of each input, with two requests for each at most, and returns the copies in the same order. */
     public static List<Input> gather(
-            Scratch scratch,
-            List<Input> inputs,
-            int shard,
-            long shardBytes,
-            Slice slice,
-            long budgetBytes,
-            Scratch into)
+            Scratch scratch, List<Input> inputs, int shard, Slice slice, long budgetBytes, Scratch into)
             throws IOException {
-        long expectedBytes = slice.share(shardBytes) / inputs.size();
         List<Input> copies = new ArrayList<>();
-        scratch.readAhead()
-                .within(budgetBytes / 2)
-                .forEach(
-                        inputs,
-                        input -> input.run().indexBytes() + expectedBytes,
-                        input -> slice.read(input.open(scratch), shard),
-                        (input, blocks) -> copies.add(new Input(into.put(blocks), input.side(), false)));
+        // One key may fill whole runs, so only a run's index tells how much of it the slice has.
+        for (List<Input> some : Lists.partition(inputs, GATHERED_RUNS)) {
+            List<Scratch.Index> runs = open(scratch, some);
+            scratch.readAhead()
+                    .within(budgetBytes / 2)
+                    .forEach(
+                            IntStream.range(0, some.size()).boxed().toList(),
+                            run -> slice.bytes(runs.get(run), shard),
+                            run -> slice.read(runs.get(run), shard),
+                            (run, blocks) -> copies.add(
+                                    new Input(into.put(blocks), some.get(run).side(), false)));
+        }
         return copies;
     }
 
@@ -178,7 +185,9 @@ public final class Join {
             long fingerprint = records.getLong();
             int flags = records.get();
             int file = records.getInt();
-            Digest rows = new Digest(records.getLong(), records.getLong(), records.getLong());
+            Digest stated = new Digest(records.getLong(), records.getLong(), records.getLong());
+            Digest rows =
+                    table.keysRepeat() ? new Digest(1, stated.high(), stated.low()).times(stated.count()) : stated;
             int keyBytes = records.getInt();
             int columnBytes = records.getInt();
             ByteBuffer key = Packer.take(records, keyBytes);
@@ -193,28 +202,22 @@ public final class Join {
                             keyOnly ? signed.count() : 0,
                             0,
                             (flags & JoinRecords.MISPLACED) != 0 ? rows.count() : 0,
-                            source ? rows.count() - (table.inSource(fingerprint) ? 0 : 1) : 0));
+                            source && !table.keysRepeat() ? rows.count() - (table.inSource(fingerprint) ? 0 : 1) : 0));
                 }
                 int number = table.find(fingerprint, key.array(), key.arrayOffset(), keyBytes);
-                table.add(number, source, flags, rows, columns, new Place(input, file));
+                table.add(number, source, flags, stated, columns, new Place(input, file));
             }
         }
     }
 
-    private void collect(KeyTable table) {
+    private void collect(KeyTable table) throws IOException {
+        table.settle();
         for (int key = 0; key < table.size(); key++) {
             Offender.Kind kind = table.kind(key);
             if (kind != null) {
                 totals.merge(kind, 1L, Long::sum);
                 if (offences.size() < cap && offenceBytes <= OffenderList.MAX_BYTES) {
-                    offences.add(new Offence(
-                            kind,
-                            table.bytes(key),
-                            table.places(key),
-                            table.placesCut(key),
-                            table.misplacedIn(key),
-                            table.copy(key),
-                            kind == Offender.Kind.ALTERED ? table.differingColumns(key) : List.of()));
+                    offences.add(table.offence(key, kind));
                     offenceBytes += offences.getLast().key().length;
                 }
             } else if (table.lacksContent(key)) {

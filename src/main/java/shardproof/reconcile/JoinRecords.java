@@ -11,7 +11,8 @@ import shardproof.scan.RowBatch;
 
 /**
  * Writes the wanted rows of a second read for the {@link Join}. A record's payload is its flags, its file, how many rows
- * it stands for, the sum of their hashes, and the lengths and bytes of the key and of the columns' fingerprints.
+ * it stands for, the sum of their hashes, and the lengths and bytes of the key and of the columns' fingerprints. Where keys
+ * may repeat, a record stands only for equal rows, and has the hash of one.
  */
 public final class JoinRecords {
     static final int MISPLACED = 1;
@@ -41,6 +42,7 @@ public final class JoinRecords {
     private final RunWriter writer;
     private final Wanted wanted;
     private final boolean archive;
+    private final boolean keysRepeat;
 
     /** The keys that the current file has shown lately. One key in millions of rows then takes two records. */
     private final Map<Identity, Recent> recent = new LinkedHashMap<>();
@@ -50,21 +52,25 @@ public final class JoinRecords {
     /** The current file's number, once it has a record. */
     private int file = -1;
 
-    private record Identity(int cell, long fingerprint, int flags) {}
+    /** {@code hash} is a word of the row's hash where keys may repeat, and otherwise zero. */
+    private record Identity(int cell, long fingerprint, int flags, long hash) {}
 
     private static final class Recent {
         final byte[] key;
         final Digest first;
+        final int[] columns;
         Digest further = Digest.EMPTY;
         boolean unequal;
 
-        Recent(byte[] key, Digest first) {
+        Recent(byte[] key, Digest first, int[] columns) {
+            this.columns = columns;
             this.key = key;
             this.first = first;
         }
     }
 
-    public JoinRecords(RunWriter writer, Wanted wanted) {
+    public JoinRecords(RunWriter writer, Wanted wanted, boolean keysRepeat) {
+        this.keysRepeat = keysRepeat;
         this.writer = writer;
         this.wanted = wanted;
         archive = wanted.side() == Side.ARCHIVE;
@@ -91,7 +97,8 @@ public final class JoinRecords {
             }
             int[] ownColumns = columns != null ? columns[row] : NO_COLUMNS;
             boolean sought = false;
-            for (MisplacedKey stray : wanted.misplaced(key)) {
+            // Where keys repeat, an equal row in the archive may be the copy of another source row.
+            for (MisplacedKey stray : keysRepeat ? List.<MisplacedKey>of() : wanted.misplaced(key)) {
                 if (archive && stray.ruleShard() == shard) {
                     add(batch, row, stray.shard() * BUCKETS + cell % BUCKETS, COPY, ownColumns);
                 }
@@ -113,13 +120,14 @@ public final class JoinRecords {
     }
 
     private void add(RowBatch batch, int row, int cell, int flags, int[] columns) {
-        Identity identity = new Identity(cell, batch.keyFingerprints()[row], flags);
+
         Digest hash = batch.hasContent()
                 ? new Digest(1, batch.hashes()[2 * row + 1], batch.hashes()[2 * row])
                 : new Digest(1, 0, 0);
+        Identity identity = new Identity(cell, batch.keyFingerprints()[row], flags, keysRepeat ? hash.low() : 0);
         byte[] key = batch.key(row);
         Recent seen = recent.get(identity);
-        if (seen != null && Arrays.equals(seen.key, key)) {
+        if (seen != null && Arrays.equals(seen.key, key) && (!keysRepeat || hash.equals(seen.first))) {
             seen.further = seen.further.plus(hash);
             seen.unequal |= !hash.equals(seen.first);
             return;
@@ -128,13 +136,16 @@ public final class JoinRecords {
         if (recent.size() == MOST_RECENT_KEYS) {
             flush();
         }
-        recent.putIfAbsent(identity, new Recent(key, hash));
+        recent.putIfAbsent(identity, new Recent(key, hash, keysRepeat ? columns : NO_COLUMNS));
     }
 
     private void flush() {
         recent.forEach((identity, seen) -> {
             if (seen.further.count() > 0) {
-                write(identity, FURTHER | (seen.unequal ? UNEQUAL : 0), seen.further, seen.key, NO_COLUMNS);
+                Digest rows = keysRepeat
+                        ? new Digest(seen.further.count(), seen.first.high(), seen.first.low())
+                        : seen.further;
+                write(identity, FURTHER | (seen.unequal ? UNEQUAL : 0), rows, seen.key, seen.columns);
             }
         });
         recent.clear();

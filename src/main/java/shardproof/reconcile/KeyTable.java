@@ -1,5 +1,6 @@
 package shardproof.reconcile;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,13 +9,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import shardproof.workstore.Scratch;
 
 /** What the join has seen of each distinct key, in flat arrays. Keys are numbered from 0 and compared by their bytes. */
-final class KeyTable {
+public final class KeyTable {
     private static final int FINGERPRINT = 0;
     private static final int KEY_END = 1;
+
+    /** A row's hash, unless keys repeat. The same words then count each side's rows. */
     private static final int HIGH = 2;
+
     private static final int LOW = 3;
+    private static final int SOURCE_ROWS = HIGH;
+    private static final int ARCHIVE_ROWS = LOW;
     private static final int FLAGS = 4;
     private static final int SOURCE_PLACE = 5;
     private static final int ARCHIVE_PLACE = 6;
@@ -32,16 +39,21 @@ final class KeyTable {
 
     private static final int PLACES_CUT = 512;
     private static final int MISPLACED_IN_ARCHIVE = 1024;
+    private static final int SURPLUS_IN_SOURCE = 2048;
+    private static final int SURPLUS_IN_ARCHIVE = 4096;
 
     /** For each side. A file has a place in each run that names it, so this is more than the files that are listed. */
     private static final int MAX_FURTHER_PLACES = 2 * (Offender.MAX_FILES - 1);
 
     private final int columnBytes;
 
+    /** Null unless keys repeat. */
+    private final @Nullable RowSurplus surplus;
+
     /** By the entry of the side's first place. */
     private final Map<Integer, List<Join.Place>> furtherPlaces = new HashMap<>();
 
-    /** For each key, the exclusive or of its rows' column fingerprints, and then its bytes. */
+    /** For each key, the sums of the source's column fingerprints less the archive's, and then its bytes. */
     private ByteBuffer keys = ByteBuffer.allocate(1024);
 
     private long[] entries = new long[16 * STRIDE];
@@ -51,8 +63,27 @@ final class KeyTable {
 
     private int size;
 
-    KeyTable(int columns) {
+    private KeyTable(int columns, @Nullable RowSurplus surplus) {
         columnBytes = columns * Integer.BYTES;
+        this.surplus = surplus;
+    }
+
+    /** For records with the fingerprints of so many columns. */
+    public static KeyTable ofUniqueKeys(int columns) {
+        return new KeyTable(columns, null);
+    }
+
+    /** The same under {@code unique: false}. The rows of its keys take the budget at most, and the rest go to {@code spill}. */
+    public static KeyTable ofRepeatingKeys(int columns, Scratch spill, long budgetBytes) {
+        return new KeyTable(columns, new RowSurplus(spill, budgetBytes));
+    }
+
+    int columnBytes() {
+        return columnBytes;
+    }
+
+    boolean keysRepeat() {
+        return surplus != null;
     }
 
     int size() {
@@ -125,15 +156,20 @@ final class KeyTable {
         return entries[key * STRIDE + FINGERPRINT];
     }
 
-    boolean hasSourceRow(int key) {
-        return has(key, IN_SOURCE);
+    /** Whether the archive has a row that the source does not account for, apart from an altered or doubled unique one. */
+    boolean hasExtraRow(int key) {
+        return !has(key, IN_SOURCE) || has(key, SURPLUS_IN_ARCHIVE);
     }
 
-    /** Adds a record, whose flags are those of {@link JoinRecords}. */
+    /** Adds a record, whose flags are those of {@link JoinRecords}. Where keys repeat, its rows are equal, and it has the hash of one. */
     void add(int key, boolean source, int recordFlags, Digest rows, ByteBuffer columns, Join.Place place) {
         int at = key * STRIDE;
         long flags = entries[at + FLAGS];
-        if ((recordFlags & JoinRecords.KEY_ONLY) != 0) {
+        long copies = source ? rows.count() : -rows.count();
+        if (surplus != null) {
+            entries[at + (source ? SOURCE_ROWS : ARCHIVE_ROWS)] += rows.count();
+            surplus.add(key, rows.low(), copies);
+        } else if ((recordFlags & JoinRecords.KEY_ONLY) != 0) {
             flags |= KEY_ONLY;
         } else if ((recordFlags & JoinRecords.FURTHER) != 0) {
             flags |= (recordFlags & JoinRecords.UNEQUAL) != 0 ? DIFFERENT : 0;
@@ -145,7 +181,7 @@ final class KeyTable {
             entries[at + LOW] = rows.low();
         }
         for (int index = end(key - 1); columns.hasRemaining(); index += Integer.BYTES) {
-            keys.putInt(index, keys.getInt(index) ^ columns.getInt());
+            keys.putInt(index, keys.getInt(index) + (int) copies * columns.getInt());
         }
         int misplaced = source ? MISPLACED_IN_SOURCE : MISPLACED_IN_ARCHIVE;
         int side = source ? IN_SOURCE : IN_ARCHIVE;
@@ -167,14 +203,45 @@ final class KeyTable {
                 | ((recordFlags & JoinRecords.COPY_SOUGHT) != 0 ? COPY_SOUGHT : 0);
     }
 
+    /** Must come between the last record and the first question about a key. */
+    void settle() throws IOException {
+        if (surplus != null) {
+            surplus.drain((key, copies) ->
+                    entries[key * STRIDE + FLAGS] |= copies > 0 ? SURPLUS_IN_SOURCE : SURPLUS_IN_ARCHIVE);
+        }
+    }
+
+    Join.Offence offence(int key, Offender.Kind kind) {
+        Offender.Counts counts = surplus == null
+                ? null
+                : new Offender.Counts(entries[key * STRIDE + SOURCE_ROWS], entries[key * STRIDE + ARCHIVE_ROWS]);
+        // With more rows on one side, every column differs.
+        boolean paired = kind == Offender.Kind.ALTERED && (counts == null || counts.source() == counts.archive());
+        return new Join.Offence(
+                kind,
+                bytes(key),
+                places(key),
+                has(key, PLACES_CUT),
+                misplacedIn(key),
+                copy(key),
+                paired ? differingColumns(key) : List.of(),
+                counts);
+    }
+
     boolean lacksContent(int key) {
         return has(key, KEY_ONLY);
     }
 
-    /** How the key offends, or null if it lies once on each side with no difference in sight, or in neither. */
+    /** How the key offends, or null if no difference between its sides is in sight. */
     Offender.@Nullable Kind kind(int key) {
         if (misplacedIn(key) != null) {
             return Offender.Kind.MISPLACED;
+        }
+        if (surplus != null) {
+            if (has(key, SURPLUS_IN_SOURCE)) {
+                return has(key, SURPLUS_IN_ARCHIVE) ? Offender.Kind.ALTERED : Offender.Kind.MISSING;
+            }
+            return has(key, SURPLUS_IN_ARCHIVE) ? Offender.Kind.EXTRA : null;
         }
         if (has(key, REPEATED)) {
             return Offender.Kind.DUPLICATE;
@@ -189,7 +256,7 @@ final class KeyTable {
     }
 
     /** Null unless the key is misplaced. */
-    Offender.@Nullable Sides misplacedIn(int key) {
+    private Offender.@Nullable Sides misplacedIn(int key) {
         if (has(key, MISPLACED_IN_SOURCE)) {
             return has(key, MISPLACED_IN_ARCHIVE) ? Offender.Sides.BOTH : Offender.Sides.SOURCE;
         }
@@ -197,7 +264,7 @@ final class KeyTable {
     }
 
     /** Null unless the key is a misplaced source row's, and its copy was looked for. */
-    Offender.@Nullable Copy copy(int key) {
+    private Offender.@Nullable Copy copy(int key) {
         if (!has(key, COPY_SOUGHT)) {
             return null;
         }
@@ -207,19 +274,19 @@ final class KeyTable {
         return has(key, DIFFERENT) ? Offender.Copy.DIFFERENT : Offender.Copy.EQUAL;
     }
 
-    /** For a key with two rows, the columns in which they differ. */
-    List<Integer> differingColumns(int key) {
+    /** The columns in which the key's sides hold other values. */
+    private List<Integer> differingColumns(int key) {
         return IntStream.range(0, columnBytes / Integer.BYTES)
                 .filter(column -> keys.getInt(end(key - 1) + column * Integer.BYTES) != 0)
                 .boxed()
                 .toList();
     }
 
-    byte[] bytes(int key) {
+    private byte[] bytes(int key) {
         return Arrays.copyOfRange(keys.array(), end(key - 1) + columnBytes, end(key));
     }
 
-    List<Join.Place> places(int key) {
+    private List<Join.Place> places(int key) {
         List<Join.Place> places = new ArrayList<>();
         if (has(key, IN_SOURCE)) {
             places.add(place(key * STRIDE + SOURCE_PLACE));
@@ -230,11 +297,6 @@ final class KeyTable {
         places.addAll(furtherPlaces.getOrDefault(key * STRIDE + SOURCE_PLACE, List.of()));
         places.addAll(furtherPlaces.getOrDefault(key * STRIDE + ARCHIVE_PLACE, List.of()));
         return places;
-    }
-
-    /** Whether the key lies in more than its {@link #places}. */
-    boolean placesCut(int key) {
-        return has(key, PLACES_CUT);
     }
 
     /** Returns false if there is no room. */

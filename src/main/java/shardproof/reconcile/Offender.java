@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param sourceFiles the files that hold the key, up to {@link #MAX_FILES} a side
  * @param archiveCopy for a misplaced source row, what the archive holds under its key, in whichever shard
  * @param columns for an altered key, the columns that differ
- * @param allFiles for a duplicate or misplaced key, whether no file is left out. An earlier version's list does not say.
+ * @param allFiles for a key that a side may hold more than once, whether no file is left out. An earlier version's list does not say.
  * @param misplacedIn for a misplaced key, where it lies in the wrong folder. An earlier version's list does not say.
+ * @param sourceRows like {@code archiveRows}, how many rows have the key; null unless keys may repeat
  */
 public record Offender(
         Kind kind,
@@ -24,11 +25,21 @@ public record Offender(
         @Nullable Copy archiveCopy,
         @Nullable List<String> columns,
         @Nullable Boolean allFiles,
-        @Nullable Sides misplacedIn) {
+        @Nullable Sides misplacedIn,
+        @Nullable Long sourceRows,
+        @Nullable Long archiveRows) {
     public static final int MAX_FILES = 8;
 
     public Offender(Kind kind, Map<String, String> key, List<String> sourceFiles, List<String> archiveFiles) {
-        this(kind, key, sourceFiles, archiveFiles, null, null, null, null);
+        this(kind, key, sourceFiles, archiveFiles, null, null, null, null, null, null);
+    }
+
+    /** How many rows each side has under one key. */
+    public record Counts(long source, long archive) {}
+
+    /** Whether the archive has a row that the source lacks. A key that may repeat can have those beside missing ones. */
+    public boolean hasExtraRows() {
+        return kind == Kind.EXTRA || (kind == Kind.ALTERED && sourceRows != null);
     }
 
     /** Whether this may be a misplaced source row that the archive is not known to hold alike. */
@@ -41,7 +52,7 @@ public record Offender(
 
     /** Whether the lists of files are known to be whole, so that their copies speak for all. */
     public boolean namesEveryFile() {
-        return !kind.mayRepeat() || Boolean.TRUE.equals(allFiles);
+        return allFiles != null ? allFiles : !kind.mayRepeat();
     }
 
     /** The order in which a shard's offenders are listed: by kind, and then by the text of the key. */

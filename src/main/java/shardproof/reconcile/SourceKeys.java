@@ -57,6 +57,8 @@ public record SourceKeys(List<Ref> runs, long rows) {
                             last,
                             (_, fingerprints, size) -> Arrays.stream(fingerprints, 0, size)
                                     .filter(each -> Math.floorMod(each, shares) == share)
+                                    // One key may have billions of rows, which would all fall into one share.
+                                    .distinct()
                                     .forEach(keys)));
         }
         return keys.build().sorted().toArray();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
@@ -87,7 +88,7 @@ public record Decision(
     }
 
     public boolean listsExtraKeys() {
-        return offences != null && offences.has(Offender.Kind.EXTRA);
+        return offences != null && offences.hasExtraRows();
     }
 
     /**
@@ -242,9 +243,30 @@ public record Decision(
             Map<Offender.Kind, Long> totals,
             boolean exact,
             @Nullable Map<String, Long> totalsByColumn,
-            @Nullable Digest allArchiveFiles) {
+            @Nullable Digest allArchiveFiles,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keysRepeat) {
         /** For a released source, which has no keys left to join. */
         public static final Offences UNKNOWN = new Offences(OffenderList.EMPTY, false, Map.of(), false, null, null);
+
+        /** For a job with a unique key. */
+        public Offences(
+                OffenderList listed,
+                boolean truncated,
+                Map<Offender.Kind, Long> totals,
+                boolean exact,
+                @Nullable Map<String, Long> totalsByColumn,
+                @Nullable Digest allArchiveFiles) {
+            this(listed, truncated, totals, exact, totalsByColumn, allArchiveFiles, false);
+        }
+
+        /** The kinds under which archive rows are listed that no source row stands for. See {@link Offender#hasExtraRows}. */
+        public Set<Offender.Kind> kindsOfExtraRows() {
+            return keysRepeat ? Set.of(Offender.Kind.EXTRA, Offender.Kind.ALTERED) : Set.of(Offender.Kind.EXTRA);
+        }
+
+        public boolean hasExtraRows() {
+            return kindsOfExtraRows().stream().anyMatch(this::has);
+        }
 
         public boolean has(Offender.Kind kind) {
             return totals.getOrDefault(kind, 0L) > 0;

@@ -22,7 +22,7 @@ public final class Judge {
             new Refusal(Code.RESULTS_INCONSISTENT, "the results do not cover the listed files exactly once");
 
     private static final String REPEATS_ON_BOTH_SIDES =
-            "both sides hold the same rows, and so repeat these keys alike: check that the job's key is the table's";
+            "both sides hold the same rows, and so repeat these keys alike: check that the job's key is the table's, or say `unique: false`";
 
     private static final int FAULTS_IN_REASON = 20;
 
@@ -117,9 +117,21 @@ public final class Judge {
         }
     }
 
-    /** The fingerprints that were searched for repeats: how many, their sum, and how many had been seen before. */
-    public record Searched(long count, long sum, long repeats) {
+    /**
+     * The fingerprints that were searched for repeats: how many, their sum, and how many had been seen before.
+     *
+     * @param skipped whether there was no search, since the job's keys may repeat
+     */
+    public record Searched(long count, long sum, long repeats, boolean skipped) {
         public static final Searched NONE = new Searched(0, 0, 0);
+
+        public Searched(long count, long sum, long repeats) {
+            this(count, sum, repeats, false);
+        }
+
+        public static Searched skipping(long rows) {
+            return new Searched(rows, 0, 0, true);
+        }
     }
 
     /**
@@ -266,7 +278,7 @@ public final class Judge {
         }
         // The sides hold the same rows, and so the same keys.
         Searched keys = facts.coverage().keys();
-        if (keys.sum() != sides.archiveKeySum() || keys.repeats() != sides.repeats()) {
+        if ((!keys.skipped() && keys.sum() != sides.archiveKeySum()) || keys.repeats() != sides.repeats()) {
             return inconsistent("the keys that were searched for repeats are not those of the archive");
         }
         return Ruling.of(Verdict.VERIFIED, null);

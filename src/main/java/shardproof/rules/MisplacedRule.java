@@ -10,17 +10,20 @@ import shardproof.reconcile.Offender;
 public final class MisplacedRule {
     private MisplacedRule() {}
 
-    /** The shard column's values of the source rows that lie in another shard's folder, and are said to be archived. */
+    /** The shard column's values of the source rows that lie in another shard's folder, and may be archived. */
     public static Stream<String> values(List<Offender> offenders, String shardColumn) {
         return offenders.stream()
-                .filter(offender -> offender.archiveCopy() != null && offender.archiveCopy() != Offender.Copy.ABSENT)
+                .filter(offender -> offender.archiveCopy() == null
+                        // Where keys may repeat, nobody looks for a copy.
+                        ? offender.sourceRows() != null && offender.mayBeOnlyCopy()
+                        : offender.archiveCopy() != Offender.Copy.ABSENT)
                 .map(offender -> offender.key().get(shardColumn));
     }
 
     /** Why extra keys are to be kept; null if they need not be. */
     public static @Nullable String whyKeep(List<Offender> offenders, String shardColumn, Set<String> misplacedValues) {
         return offenders.stream()
-                .filter(offender -> offender.kind() == Offender.Kind.EXTRA)
+                .filter(Offender::hasExtraRows)
                 .map(offender -> offender.key().get(shardColumn))
                 .filter(misplacedValues::contains)
                 .findFirst()

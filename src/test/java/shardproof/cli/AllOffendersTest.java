@@ -58,6 +58,12 @@ class AllOffendersTest {
 
         assertEqualsDuckDb();
         assertThat(query("SELECT count(*) > 20000, bool_or(_keep) FROM keys")).containsExactly("true false");
+        assertThat(query("""
+                SELECT DISTINCT _kind, len(_source_files), len(_archive_files), _columns::TEXT FROM keys
+                WHERE _kind <> 'duplicate' AND _all_files
+                  AND coalesce(_source_files[1] LIKE '%/src/shard=' || _shard || '/a.parquet', true)
+                  AND coalesce(_archive_files[1] LIKE '%/arc/a.parquet', true)
+                """)).containsExactlyInAnyOrder("missing 1 0 []", "extra 0 1 []", "altered 1 1 [body]");
         try (Stream<Path> left = Files.walk(site.root().resolve("state/work/scratch"))) {
             assertThat(left.filter(Files::isRegularFile))
                     .isNotEmpty()

@@ -202,7 +202,8 @@ class ComparerTest {
         Uniqueness.Finding finding = Uniqueness.check(scratch, index.finish(), source.size(), Slice.ALL, CAP, AMPLE);
         List<Long> repeated = Uniqueness.readRepeated(
                 scratch, Stream.ofNullable(finding.repeated()).toList());
-        return new Comparer(SHARD, CAP, stored(source), stored(archive)).compare(finding.repeats(), repeated, scratch);
+        return new Comparer(SHARD, CAP, stored(source), stored(archive), false)
+                .compare(finding.repeats(), repeated, scratch);
     }
 
     private Summary stored(List<One> rows) throws IOException {
@@ -228,7 +229,7 @@ class ComparerTest {
         List<Join.Input> inputs = new ArrayList<>();
         for (Side side : Side.values()) {
             Wanted wanted = new Wanted(List.of(leads), side);
-            JoinRecords records = new JoinRecords(new RunWriter(scratch, AMPLE), wanted);
+            JoinRecords records = new JoinRecords(new RunWriter(scratch, AMPLE), wanted, false);
             records.beginFile("file");
             (side == Side.SOURCE ? source : archive)
                     .stream()
@@ -236,6 +237,6 @@ class ComparerTest {
                             .forEach(row -> records.add(new Rows(List.of(row))));
             records.finish().forEach(run -> inputs.add(Join.Input.of(run, side)));
         }
-        return Join.run(scratch, inputs, SHARD, 1, Slice.ALL, CAP, 2, AMPLE);
+        return Join.run(scratch, inputs, SHARD, 1, Slice.ALL, CAP, KeyTable.ofUniqueKeys(2), AMPLE);
     }
 }

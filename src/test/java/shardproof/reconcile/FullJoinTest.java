@@ -64,10 +64,10 @@ class FullJoinTest {
         cells.set(0, BUCKETS);
         Map<String, Offender.Kind> found = new HashMap<>();
 
-        Map<Integer, Digest> joined = new FullJoin(0, cells, (_, kind, _, packed) -> {
+        Map<Integer, Digest> joined = new FullJoin(0, cells, () -> KeyTable.ofUniqueKeys(2), (_, offence, _) -> {
                     var key = new Encoder();
-                    PackedKey.unpack(KEY, packed, 0, key);
-                    assertThat(found.put(Values.text(ColumnType.STRING, key.toByteArray()), kind))
+                    PackedKey.unpack(KEY, offence.key(), 0, key);
+                    assertThat(found.put(Values.text(ColumnType.STRING, key.toByteArray()), offence.kind()))
                             .isNull();
                 })
                 .run(scratch, inputs, bytes, Slice.ALL, joinBudget);
@@ -79,7 +79,7 @@ class FullJoinTest {
 
     private void write(List<One> rows, Side side, long budgetBytes) {
         var writer = new RunWriter(scratch, budgetBytes);
-        var records = new BucketRecords(writer);
+        var records = new BucketRecords(writer, List.of(0, 1));
         Lists.partition(rows, 1000).forEach(batch -> records.add(new Rows(batch)));
         for (RunWriter.Run run : writer.finish()) {
             inputs.add(Join.Input.of(run, side));

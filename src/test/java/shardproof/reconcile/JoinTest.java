@@ -71,10 +71,10 @@ class JoinTest {
         Map<String, List<Copy>> byKey = copies.stream().collect(Collectors.groupingBy(copy -> copy.row.key()));
         Join.Sums sums = Join.Sums.NONE;
         for (Slice slice : Slice.ALL.split(2, 1)) {
-            Join join = Join.run(scratch, inputs, SHARD, bytes, slice, 5000, 2, joinBudget);
+            Join join = Join.run(scratch, inputs, SHARD, bytes, slice, 5000, KeyTable.ofUniqueKeys(2), joinBudget);
             Scratch own = new Scratch(new MemoryStore(), "/own/", "job");
-            List<Join.Input> gathered = Join.gather(scratch, inputs, SHARD, bytes, slice, 1 << 20, own);
-            assertThat(Join.run(own, gathered, SHARD, bytes, slice, 5000, 2, joinBudget))
+            List<Join.Input> gathered = Join.gather(scratch, inputs, SHARD, slice, 1 << 20, own);
+            assertThat(Join.run(own, gathered, SHARD, bytes, slice, 5000, KeyTable.ofUniqueKeys(2), joinBudget))
                     .usingRecursiveComparison()
                     .ignoringFields("runs")
                     .isEqualTo(join);
@@ -129,7 +129,7 @@ class JoinTest {
         }
         write(copies, AMPLE);
 
-        Join join = Join.run(scratch, inputs, SHARD, bytes, Slice.ALL, 3, 2, AMPLE);
+        Join join = Join.run(scratch, inputs, SHARD, bytes, Slice.ALL, 3, KeyTable.ofUniqueKeys(2), AMPLE);
 
         assertThat(join.offences()).hasSize(3);
         assertThat(join.totals()).containsExactly(entry(Offender.Kind.MISSING, 10L));
@@ -153,7 +153,7 @@ class JoinTest {
                         .toList(),
                 AMPLE);
 
-        Join join = Join.run(scratch, inputs, SHARD, bytes, Slice.ALL, 10, 2, 1000);
+        Join join = Join.run(scratch, inputs, SHARD, bytes, Slice.ALL, 10, KeyTable.ofUniqueKeys(2), 1000);
 
         assertThat(join.offences()).map(Join.Offence::kind).containsExactly(Offender.Kind.DUPLICATE);
         assertThat(join.offences().getFirst().places()).doesNotHaveDuplicates().hasSize(2 * Offender.MAX_FILES - 1);
@@ -169,7 +169,7 @@ class JoinTest {
                         .toList(),
                 AMPLE);
 
-        Join join = Join.run(scratch, inputs, SHARD, bytes, Slice.ALL, 10, 2, AMPLE);
+        Join join = Join.run(scratch, inputs, SHARD, bytes, Slice.ALL, 10, KeyTable.ofUniqueKeys(2), AMPLE);
 
         assertThat(bytes).isLessThan(150);
         assertThat(join.totals()).containsExactly(entry(Offender.Kind.DUPLICATE, 1L));
@@ -182,7 +182,8 @@ class JoinTest {
             Side side = source ? Side.SOURCE : Side.ARCHIVE;
             Leads leads =
                     new Leads(SHARD, List.of(), IntStream.range(0, 100).boxed().toList(), List.of());
-            JoinRecords writer = new JoinRecords(new RunWriter(scratch, budgetBytes), new Wanted(List.of(leads), side));
+            JoinRecords writer =
+                    new JoinRecords(new RunWriter(scratch, budgetBytes), new Wanted(List.of(leads), side), false);
             copies.stream()
                     .filter(copy -> copy.source == source)
                     .collect(Collectors.groupingBy(

@@ -26,6 +26,6 @@ class MisplacedRuleTest {
     }
 
     private static Offender offender(Offender.Kind kind, String id, Offender.@Nullable Copy copy) {
-        return new Offender(kind, Map.of("id", id), List.of(), List.of(), copy, null, null, null);
+        return new Offender(kind, Map.of("id", id), List.of(), List.of(), copy, null, null, null, null, null);
     }
 }

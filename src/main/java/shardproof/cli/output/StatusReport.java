@@ -70,9 +70,14 @@ public record StatusReport(Job job, JobStatus status) {
 
     /** What is known of a key besides its kind; empty if nothing is. */
     public static String detail(Offender offender) {
-        return offender.columns() == null || offender.columns().isEmpty()
+        String finding = offender.columns() == null || offender.columns().isEmpty()
                 ? Advice.onKey(offender)
                 : "in " + String.join(", ", offender.columns());
+        if (offender.sourceRows() == null || offender.archiveRows() == null) {
+            return finding;
+        }
+        return Text.count(offender.sourceRows()) + " in the source, " + Text.count(offender.archiveRows())
+                + " in the archive" + (finding.isEmpty() ? "" : "; " + finding);
     }
 
     public static List<Offender> offenders(ShardStatus shard) {

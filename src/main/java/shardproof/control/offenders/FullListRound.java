@@ -129,7 +129,8 @@ final class FullListRound {
         String grounds = FullLists.groundsOfAdvice(session, advised.keySet());
         return Futures.each(compared, found -> {
             int shard = found.shard();
-            var offences = new Decision.Offences(OffenderList.EMPTY, false, joins.totals(shard), true, null, null);
+            var offences = new Decision.Offences(
+                    OffenderList.EMPTY, false, joins.totals(shard), true, null, null, session.job.keysRepeat());
             advice = AdviceRule.endangersRows(offences) ? grounds : advice;
             return adviser.review(
                             found,

@@ -46,6 +46,9 @@ record KeyCheck(Session session, TaskFailures failures, int shard, ScanStage.Sca
 
     CompletableFuture<Repeats> run() {
         long rows = scans.sum(ScanResult.Scanned::rows);
+        if (session.job.keysRepeat()) {
+            return completedFuture(new Repeats(Judge.Searched.skipping(rows), List.of()));
+        }
         List<Ref> runs = scans.index();
         int cap = session.job.offenderCap();
         String runsId = Json.sha256(shard, rows, runs, cap);

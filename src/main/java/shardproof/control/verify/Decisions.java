@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import shardproof.common.Json;
 import shardproof.control.scans.ScanStage;
@@ -99,7 +100,8 @@ record Decisions(Session session, JobState job) {
     CompletableFuture<List<Decision>> guardMisplaced(List<Decision> decisions, Command.Stamp stamp) {
         String column = session.job.shardColumn();
         Set<String> found = decisions.stream()
-                .flatMap(decision -> MisplacedRule.values(listedIf(decision, Offender.Kind.MISPLACED), column))
+                .flatMap(decision -> MisplacedRule.values(
+                        listedIf(decision, offences -> offences.has(Offender.Kind.MISPLACED)), column))
                 .collect(Collectors.toCollection(TreeSet::new));
         Set<String> known = session.state().misplacedValues();
         Set<String> all = new HashSet<>(Sets.union(found, known));
@@ -108,7 +110,7 @@ record Decisions(Session session, JobState job) {
                 .map(decision -> {
                     String keep = all.isEmpty()
                             ? null
-                            : MisplacedRule.whyKeep(listedIf(decision, Offender.Kind.EXTRA), column, all);
+                            : MisplacedRule.whyKeep(listedIf(decision, Decision.Offences::hasExtraRows), column, all);
                     return keep == null ? decision : decision.withAdvice(keep);
                 })
                 .toList();
@@ -118,9 +120,9 @@ record Decisions(Session session, JobState job) {
                 .thenApply(noted -> advised);
     }
 
-    private static List<Offender> listedIf(Decision decision, Offender.Kind kind) {
+    private static List<Offender> listedIf(Decision decision, Predicate<Decision.Offences> concerned) {
         Decision.Offences offences = decision.offences();
-        return offences != null && offences.has(kind) ? offences.listed().read() : List.of();
+        return offences != null && concerned.test(offences) ? offences.listed().read() : List.of();
     }
 
     /** Lists fewer keys if they are so long that they would not fit in an entry. */
@@ -144,7 +146,8 @@ record Decisions(Session session, JobState job) {
                         ? session.job.shards().stream()
                                 .map(shard -> filesOf(shard, archive))
                                 .reduce(Digest.EMPTY, Digest::plus)
-                        : null);
+                        : null,
+                session.job.keysRepeat());
     }
 
     /** A verdict that the round's review has left standing counts by its own digest, since its files may have lost a hard link. */

@@ -124,8 +124,7 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
 
     /** The ruling on a shard that the join has found MISMATCH. */
     public Judge.Ruling review(Decision.Offences offences) {
-        boolean extra = offences.has(Offender.Kind.EXTRA);
-
+        boolean extra = offences.hasExtraRows();
         Near released = first(each -> each.isRelease()
                 && (each.safety() == Safety.SHARED
                         || ((each.safety() == Safety.UNPROVED || each.safety() == Safety.UNSEEN)
@@ -149,7 +148,7 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
                     + ": an extra row may be the only copy of one that was once VERIFIED, so keep it");
         }
         Set<Offender.Kind> kept =
-                why != null ? IN_THE_ARCHIVE : advice.isEmpty() ? Set.of() : Set.of(Offender.Kind.EXTRA);
+                why != null ? IN_THE_ARCHIVE : advice.isEmpty() ? Set.of() : offences.kindsOfExtraRows();
         advice.addAll(underRange(offences));
         return new Judge.Ruling(
                 Verdict.MISMATCH,

@@ -2,7 +2,9 @@ package shardproof.worker.compare;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -14,12 +16,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import shardproof.common.Json;
 import shardproof.format.keys.KeyFile;
 import shardproof.format.keys.ValueShape;
 import shardproof.job.Job;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.FullJoin;
+import shardproof.reconcile.Join;
 import shardproof.reconcile.Offender;
 import shardproof.row.Column;
 import shardproof.row.Encoder;
@@ -41,8 +45,13 @@ final class KeyFiles implements FullJoin.Sink {
     private static final int BLOCK_BYTES = 1 << 20;
 
     private static final int ADDED_BYTES = 16;
+
+    /** What a waiting key takes on the heap beside its bytes, and as much again for each of its places. */
+    private static final int WAITING_BYTES = 64;
+
     private static final int MOST_FILE_BYTES = 32 << 20;
     private static final int MOST_VALUE_CHARACTERS = 16 << 10;
+    private static final Offender.Counts UNCOUNTED = new Offender.Counts(0, 0);
     private static final Offender.Kind[] KINDS = Offender.Kind.values();
     private static final byte[][] LABELS =
             Arrays.stream(KINDS).map(kind -> kind.label().getBytes(UTF_8)).toArray(byte[][]::new);
@@ -63,6 +72,14 @@ final class KeyFiles implements FullJoin.Sink {
 
     private final KeyFile format;
 
+    private final List<Join.Input> inputs;
+    private final List<String> otherColumns;
+
+    /** The keys whose files are yet to be looked up, which costs a request for each input that they name. */
+    private final List<Waiting> waiting = new ArrayList<>();
+
+    private long waitingBytes;
+
     /** The key that is being added. */
     private final Encoder current = new Encoder();
 
@@ -75,22 +92,60 @@ final class KeyFiles implements FullJoin.Sink {
     /** Whether the task's shapes have covered every key so far. */
     private boolean fits = true;
 
-    KeyFiles(TaskContext context, Scratch scratch, OffenderTask.Labels labels) {
+    KeyFiles(TaskContext context, Scratch scratch, OffenderTask.Labels labels, List<Join.Input> inputs) {
+        this.inputs = inputs;
         this.scratch = scratch;
 
         job = context.job;
         key = job.keyColumns();
-        format = new KeyFile(key, labels.shapes());
+        format = new KeyFile(key, labels.shapes(), job.keysRepeat());
+        otherColumns = columnsBesideKey(job).stream()
+                .map(column -> job.columns().get(column).name())
+                .toList();
         rule = new KeepRule(labels.keptKinds(), labels.misplacedValues());
         fileBytes = Math.min(MOST_FILE_BYTES, context.budgetBytes / 8);
         shapes = labels.shapes().toArray(ValueShape[]::new);
         totals = new long[job.shardCount() * KINDS.length];
     }
 
+    private record Waiting(int shard, Join.Offence offence, FullJoin.Reliance reliance) {}
+
+    /** The positions of the job's columns in which two rows of one key can differ. */
+    static List<Integer> columnsBesideKey(Job job) {
+        return IntStream.range(0, job.columns().size())
+                .filter(column -> !job.key().contains(job.columns().get(column).name()))
+                .boxed()
+                .toList();
+    }
+
     @Override
-    public void accept(int shard, Offender.Kind kind, FullJoin.Reliance reliance, byte[] packed) throws IOException {
+    public void accept(int shard, Join.Offence offence, FullJoin.Reliance reliance) throws IOException {
+        waiting.add(new Waiting(shard, offence, reliance));
+        waitingBytes +=
+                offence.key().length + WAITING_BYTES * (2L + offence.places().size());
+        if (waitingBytes >= fileBytes) {
+            addWaiting();
+        }
+    }
+
+    private void addWaiting() throws IOException {
+        var paths = OffenceFiles.lookUp(
+                Lists.transform(waiting, Waiting::offence),
+                inputs,
+                scratch,
+                input -> inputs.get(input).open(scratch));
+        for (Waiting each : waiting) {
+            add(each.shard(), each.offence(), each.reliance(), paths.of(each.offence()));
+        }
+        waiting.clear();
+        waitingBytes = 0;
+    }
+
+    private void add(int shard, Join.Offence offence, FullJoin.Reliance reliance, OffenceFiles.Named paths)
+            throws IOException {
+        Offender.Kind kind = offence.kind();
         current.clear();
-        PackedKey.unpack(key, packed, 0, current);
+        PackedKey.unpack(key, offence.key(), 0, current);
         widenShapes();
         if (reliance == FullJoin.Reliance.ARCHIVED && valueCharacters < MOST_VALUE_CHARACTERS) {
             String value = shardValue();
@@ -101,8 +156,20 @@ final class KeyFiles implements FullJoin.Sink {
         totals[place]++;
         keptKeys += keep ? 1 : 0;
         if (fits) {
-            format.add(current.array(), shard, LABELS[kind.ordinal()], keep);
-            heldBytes += current.size() + ADDED_BYTES;
+            Offender.Counts counts = requireNonNullElse(offence.counts(), UNCOUNTED);
+            format.add(
+                    current.array(),
+                    new KeyFile.Finding(
+                            shard,
+                            LABELS[kind.ordinal()],
+                            keep,
+                            paths.source(),
+                            paths.archive(),
+                            paths.all(),
+                            Lists.transform(offence.columns(), otherColumns::get),
+                            counts.source(),
+                            counts.archive()));
+            heldBytes += current.size() + ADDED_BYTES * (1L + offence.places().size());
         }
         if (heldBytes >= fileBytes) {
             flush();
@@ -110,6 +177,7 @@ final class KeyFiles implements FullJoin.Sink {
     }
 
     OffenderResult.Keys finish(Map<Integer, Digest> joinedRows) throws IOException {
+        addWaiting();
         flush();
         Map<Integer, Map<Offender.Kind, Long>> byShard = new TreeMap<>();
         for (int at = 0; at < totals.length; at++) {

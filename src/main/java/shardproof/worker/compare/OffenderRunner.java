@@ -70,17 +70,14 @@ public record OffenderRunner(TaskContext context, TaskStores stores, Scratch lis
     private OffenderResult.Records read(OffenderTask.ReadBuckets task, InputReader reader) throws IOException {
         Wanted wanted = Wanted.ofCells(CellSets.read(list, task.cells()), task.side());
         var writer = new RunWriter(list, context.budgetBytes);
-        var records = new BucketRecords(writer);
+        var records = new BucketRecords(writer, KeyFiles.columnsBesideKey(context.job));
         try (FileParser parser = new FileParser(context, wanted)) {
             new SecondRead(context, stores, reader)
-                    .read(
-                            Target.find(context, stores, task.scans(), wanted),
-                            (target, rows, role) -> parser.parse(
-                                    rows.apply(role),
-                                    target.mostHelpers(),
-                                    role,
-                                    null,
-                                    (_, batch) -> records.add(batch)));
+                    .read(Target.find(context, stores, task.scans(), wanted), (target, rows, role) -> {
+                        records.beginFile(target.file().path());
+                        parser.parse(
+                                rows.apply(role), target.mostHelpers(), role, null, (_, batch) -> records.add(batch));
+                    });
         }
         List<RunWriter.Run> runs = writer.finish();
         Map<Integer, Long> bytes = new TreeMap<>();
@@ -94,17 +91,23 @@ public record OffenderRunner(TaskContext context, TaskStores stores, Scratch lis
     private OffenderResult.Keys join(OffenderTask.JoinBuckets task) throws IOException {
         List<Join.Input> inputs = inputs(task.source(), Side.SOURCE, task.shard());
         inputs.addAll(inputs(task.archive(), Side.ARCHIVE, task.shard()));
-        var files = new KeyFiles(context, list, task.labels());
-        var join = new FullJoin(
-                task.shard(), task.cells() == null ? new BitSet() : CellSets.read(list, task.cells()), files);
-        long budget = context.budgetBytes * 3 / 4;
-        if (!Join.tooScattered(list, inputs, task.shardBytes(), task.slice(), budget)) {
-            return files.finish(join.run(list, inputs, task.shardBytes(), task.slice(), budget));
-        }
+        var files = new KeyFiles(context, list, task.labels(), inputs);
+        var tables = new Reconciliations(context, list, stores.evidence());
+        int columns = KeyFiles.columnsBesideKey(context.job).size();
+        long budget = context.budgetBytes * (context.job.keysRepeat() ? 2 : 3) / 4;
+        boolean scattered = Join.tooScattered(list, inputs, task.shardBytes(), task.slice(), budget);
         try (SpillDirectory own = context.newOwnDisk()) {
-            List<Join.Input> copies =
-                    Join.gather(list, inputs, task.shard(), task.shardBytes(), task.slice(), budget, own.scratch);
-            return files.finish(join.run(own.scratch, copies, task.shardBytes(), task.slice(), budget));
+            var join = new FullJoin(
+                    task.shard(),
+                    task.cells() == null ? new BitSet() : CellSets.read(list, task.cells()),
+                    () -> tables.newKeyTable(columns, own),
+                    files);
+            return files.finish(join.run(
+                    scattered ? own.scratch : list,
+                    scattered ? Join.gather(list, inputs, task.shard(), task.slice(), budget, own.scratch) : inputs,
+                    task.shardBytes(),
+                    task.slice(),
+                    budget));
         }
     }
 

@@ -1,18 +1,13 @@
 package shardproof.worker.compare;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import shardproof.job.Job;
 import shardproof.manifest.FileEntry;
@@ -23,16 +18,14 @@ import shardproof.reconcile.Comparer;
 import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Join;
+import shardproof.reconcile.KeyTable;
 import shardproof.reconcile.Leads;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.OffenderList;
-import shardproof.reconcile.RunWriter;
 import shardproof.reconcile.SecondTables;
-import shardproof.reconcile.Side;
 import shardproof.reconcile.Summary;
 import shardproof.reconcile.Tally;
 import shardproof.reconcile.Uniqueness;
-import shardproof.row.Column;
 import shardproof.row.Values;
 import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
@@ -43,7 +36,6 @@ import shardproof.worker.runtime.TaskContext;
 import shardproof.workstore.Block;
 import shardproof.workstore.Draft;
 import shardproof.workstore.EvidenceStore;
-import shardproof.workstore.ReadAhead;
 import shardproof.workstore.Ref;
 import shardproof.workstore.Scratch;
 
@@ -131,7 +123,8 @@ public record Reconciliations(TaskContext context, Scratch scratch, EvidenceStor
         List<Long> repeated = Uniqueness.readRepeated(scratch, task.repeated());
         int shard = task.shard();
         Summary archive = sum(scratch.openShared(task.archive()), shard, shard);
-        var comparer = new Comparer(shard, task.cap(), sum(scratch.open(task.source()), shard, shard), archive);
+        var comparer = new Comparer(
+                shard, task.cap(), sum(scratch.open(task.source()), shard, shard), archive, context.job.keysRepeat());
         Comparison found =
                 task.sumsOnly() ? comparer.sum(task.repeats()) : comparer.compare(task.repeats(), repeated, scratch);
         Tally tally = archive.tallyOf(shard, found.archive()).orElse(null);
@@ -149,7 +142,11 @@ public record Reconciliations(TaskContext context, Scratch scratch, EvidenceStor
 
     Comparer comparer(int shard, List<Ref> source, List<Ref> archive, int cap) throws IOException {
         return new Comparer(
-                shard, cap, sum(scratch.open(source), shard, shard), sum(scratch.openShared(archive), shard, shard));
+                shard,
+                cap,
+                sum(scratch.open(source), shard, shard),
+                sum(scratch.openShared(archive), shard, shard),
+                context.job.keysRepeat());
     }
 
     CompareResult.Collected collect(CompareTask.Collect task) throws IOException {
@@ -183,91 +180,57 @@ public record Reconciliations(TaskContext context, Scratch scratch, EvidenceStor
     CompareResult.Joined join(CompareTask.Join task) throws IOException {
         List<Join.Input> inputs = task.inputs();
         scratch.unpack(task.packs(), Set.copyOf(Lists.transform(inputs, Join.Input::run)), context.budgetBytes / 8);
-        if (!Join.tooScattered(scratch, inputs, task.shardBytes(), task.slice(), context.budgetBytes)) {
-            Join join = runJoin(task, scratch, inputs);
-            return result(task, join, paths(join.offences(), join::run));
-        }
+        long budget = context.budgetBytes;
+        boolean scattered = Join.tooScattered(scratch, inputs, task.shardBytes(), task.slice(), budget);
         try (SpillDirectory own = context.newOwnDisk()) {
-            Join join = runJoin(
-                    task,
-                    own.scratch,
-                    Join.gather(
-                            scratch,
-                            inputs,
-                            task.shard(),
-                            task.shardBytes(),
-                            task.slice(),
-                            context.budgetBytes,
-                            own.scratch));
-            return result(
-                    task,
-                    join,
-                    paths(join.offences(), input -> inputs.get(input).open(scratch)));
+            Join join = Join.run(
+                    scattered ? own.scratch : scratch,
+                    scattered ? Join.gather(scratch, inputs, task.shard(), task.slice(), budget, own.scratch) : inputs,
+                    task.shard(),
+                    task.shardBytes(),
+                    task.slice(),
+                    task.cap(),
+                    newKeyTable(context.job.columns().size(), own),
+                    budget);
+            var files = OffenceFiles.lookUp(
+                    join.offences(),
+                    inputs,
+                    scratch,
+                    input -> scattered ? inputs.get(input).open(scratch) : join.run(input));
+            Stream<Offender> offenders = join.offences().stream().map(offence -> offender(offence, files.of(offence)));
+            return new CompareResult.Joined(OffenderList.first(offenders), join.totals(), join.sums());
         }
     }
 
-    private CompareResult.Joined result(CompareTask.Join task, Join join, Map<Join.Place, String> paths) {
-        Job job = context.job;
-        List<Column> keyColumns = job.keyColumns();
-        Stream<Offender> offenders = join.offences().stream().map(offence -> {
-            List<String> source = files(offence, task.inputs(), Side.SOURCE, paths);
-            List<String> archive = files(offence, task.inputs(), Side.ARCHIVE, paths);
-            boolean all = !offence.placesCut() && Math.max(source.size(), archive.size()) <= Offender.MAX_FILES;
-            return new Offender(
-                    offence.kind(),
-                    Values.keyText(keyColumns, offence.key()),
-                    source.subList(0, Math.min(source.size(), Offender.MAX_FILES)),
-                    archive.subList(0, Math.min(archive.size(), Offender.MAX_FILES)),
-                    offence.copy(),
-                    offence.kind() != Offender.Kind.ALTERED
-                            ? null
-                            : offence.columns().stream()
-                                    .map(column -> job.columns().get(column).name())
-                                    .toList(),
-                    offence.kind().mayRepeat() ? all : null,
-                    offence.misplacedIn());
-        });
-        return new CompareResult.Joined(OffenderList.first(offenders), join.totals(), join.sums());
+    KeyTable newKeyTable(int columns, SpillDirectory own) {
+        return context.job.keysRepeat()
+                ? KeyTable.ofRepeatingKeys(columns, own.scratch, context.budgetBytes / 4)
+                : KeyTable.ofUniqueKeys(columns);
     }
 
-    private Join runJoin(CompareTask.Join task, Scratch where, List<Join.Input> inputs) throws IOException {
-        int columns = context.job.columns().size();
-        return Join.run(
-                where, inputs, task.shard(), task.shardBytes(), task.slice(), task.cap(), columns, context.budgetBytes);
+    private Offender offender(Join.Offence offence, OffenceFiles.Named files) {
+        Job job = context.job;
+        Offender.Counts counts = offence.counts();
+        return new Offender(
+                offence.kind(),
+                Values.keyText(job.keyColumns(), offence.key()),
+                files.source(),
+                files.archive(),
+                offence.copy(),
+                offence.kind() != Offender.Kind.ALTERED
+                        ? null
+                        : offence.columns().stream()
+                                .map(column -> job.columns().get(column).name())
+                                .toList(),
+                (offence.kind().mayRepeat() || counts != null) ? files.all() : null,
+                offence.misplacedIn(),
+                counts == null ? null : counts.source(),
+                counts == null ? null : counts.archive());
     }
 
     private Summary sum(List<Scratch.Index> summaries, int firstShard, int lastShard) throws IOException {
         Summary sum = context.newSummary();
         scratch.forEach(summaries, firstShard, lastShard, (_, blocks) -> blocks.forEach(sum::add));
         return sum;
-    }
-
-    /** Looks up the offences' files, holding few runs' paths at a time. */
-    private Map<Join.Place, String> paths(List<Join.Offence> offences, ReadAhead.Fetch<Integer, Scratch.Index> runs)
-            throws IOException {
-        Map<Integer, List<Join.Place>> byInput = offences.stream()
-                .flatMap(offence -> offence.places().stream())
-                .collect(Collectors.groupingBy(Join.Place::input));
-        Map<Join.Place, String> paths = new HashMap<>();
-        scratch.readAhead()
-                .forEach(
-                        List.copyOf(byInput.entrySet()),
-                        _ -> 0,
-                        places -> RunWriter.paths(runs.apply(places.getKey())),
-                        (places, names) ->
-                                places.getValue().forEach(place -> paths.put(place, names.get(place.file()))));
-        return paths;
-    }
-
-    private static List<String> files(
-            Join.Offence offence, List<Join.Input> inputs, Side side, Map<Join.Place, String> paths) {
-        // No stream: this runs for each offender, mostly before it is compiled.
-        Set<String> files = new TreeSet<>();
-        for (Join.Place place : offence.places()) {
-            if (inputs.get(place.input()).side() == side) {
-                files.add(requireNonNull(paths.get(place)));
-            }
-        }
-        return List.copyOf(files);
     }
 }

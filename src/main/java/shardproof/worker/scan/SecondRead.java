@@ -52,7 +52,8 @@ public record SecondRead(TaskContext context, TaskStores stores, InputReader rea
     public CompareResult.Extracted extract(CompareTask.Extract task) throws IOException {
         Scratch scratch = stores.scratch();
         Wanted wanted = context.wanted(scratch, task.leads(), task.side());
-        JoinRecords records = new JoinRecords(new RunWriter(scratch, context.budgetBytes), wanted);
+        JoinRecords records =
+                new JoinRecords(new RunWriter(scratch, context.budgetBytes), wanted, context.job.keysRepeat());
         SecondTables tables = new SecondTables(scratch, wanted, context.job.offenderCap(), context.budgetBytes / 2);
         RowCountdown countdown = new RowCountdown(wanted);
         try (FileParser parser = new FileParser(context, countdown)) {

@@ -19,6 +19,15 @@ class MisplacedAdviceTest {
 
     private static String detail(List<String> sourceFiles, Offender.@Nullable Copy copy) {
         return StatusReport.detail(new Offender(
-                Offender.Kind.MISPLACED, Map.of("id", "1"), sourceFiles, List.of(), copy, null, true, null));
+                Offender.Kind.MISPLACED,
+                Map.of("id", "1"),
+                sourceFiles,
+                List.of(),
+                copy,
+                null,
+                true,
+                null,
+                null,
+                null));
     }
 }
