@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import shardproof.job.CsvDialect;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.Base64;
@@ -56,6 +57,7 @@ record Intake(
         }
         Job job = request.job();
         new Layout(job).requireNoLogin();
+        CsvDialect.requireCounts(job.sources());
         job.shardScheme().checkRange(job.range(), job.shardColumn());
         Views.requireShards(job, request.shards());
         Run run = new Run(request.shards(), request.afresh(), request.release(), environment.stamp(caller.name()))

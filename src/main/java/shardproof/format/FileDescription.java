@@ -4,7 +4,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.row.Column;
 
-/** What a file's footer says of it. No page is read. */
+/**
+ * What a file's footer or header says of it.
+ *
+ * @param rows -1 if the file does not say
+ */
 public record FileDescription(List<FileColumn> columns, long rows) {
     /**
      * One of the file's columns.

@@ -33,6 +33,13 @@ public final class FileFault extends Exception {
         return of(Code.FILE_DAMAGED, format, arguments);
     }
 
+    /** For an archive file that a query engine would misread. */
+    public static FileFault readBack(String cause) {
+        String advice = ". Write the file anew, and keep the original until verify or audit passes: an engine that"
+                + " misreads it would lose rows in the rewrite";
+        return new FileFault(Code.READ_BACK, cause + advice);
+    }
+
     /** Quotes a name that came from a file: shortened, and without characters that a terminal would obey. */
     public static String quote(String name) {
         String start = name.length() > 100 ? name.substring(0, 100) + "..." : name;
@@ -60,6 +67,11 @@ public final class FileFault extends Exception {
 
     public FileFault inColumn(String name) {
         return new FileFault(code, "column " + quote(name) + ": " + getMessage(), inFile, List.of(name));
+    }
+
+    /** For a file of text, whose lines count from 1. */
+    public FileFault onLine(long line) {
+        return new FileFault(code, "line " + line + ": " + getMessage(), inFile, columns);
     }
 
     /** For a message that already names these columns. */

@@ -50,6 +50,11 @@ public interface RowReader extends AutoCloseable {
          */
         default void leaveOut(boolean[] rows) {}
 
+        /** Adds a row's place in the file to a fault, if the file has lines. */
+        default FileFault locate(FileFault fault, int row) {
+            return fault;
+        }
+
         /** Whether the file holds the column. If not, its values come from the path, or are NULL. */
         boolean isStored(int index);
     }

@@ -1,5 +1,6 @@
 package shardproof.job;
 
+import shardproof.row.ColumnType;
 import static java.util.stream.Collectors.joining;
 import static shardproof.job.JobRules.require;
 import static shardproof.job.JobRules.typeOf;
@@ -71,8 +72,9 @@ final class ColumnRules {
 
     static void checkUnit(String column, Unit unit, List<Column> columns) {
         List<Unit> fitting = Unit.of(typeOf(column, columns));
+        Column element = columns.get(Column.names(columns).indexOf(column)).innermost();
         require(
-                fitting.contains(unit),
+                fitting.contains(unit) || (unit == Unit.FLOAT32 && element.type() == ColumnType.FLOAT),
                 "'%s' cannot have the unit %s: its type, %s, takes %s",
                 column,
                 unit,

@@ -1,5 +1,6 @@
 package shardproof.job;
 
+import com.google.common.collect.Iterables;
 import com.google.common.base.Strings;
 import java.util.Collection;
 import java.util.List;
@@ -52,6 +53,7 @@ public record FileReading(@Nullable String path, SideSettings settings) {
                 && !other.leavesOut(column, settings)
                 && agreeWhereGiven(
                         settings.units().get(column), other.settings.units().get(column))
+                && agreeWhereGiven(placeOf(column), other.placeOf(column))
                 && agreeWhereGiven(levelOf(column), other.levelOf(column));
     }
 
@@ -76,6 +78,14 @@ public record FileReading(@Nullable String path, SideSettings settings) {
         return name.isEmpty() ? pattern.substring(Locations.topFolder(pattern).length(), at) : name;
     }
 
+    /** All that decides which text of a CSV record is a column's. Null for another format. */
+    private @Nullable List<?> placeOf(String column) {
+        CsvDialect csv = settings.csv();
+        return csv == null
+                ? null
+                : List.of(csv.delimiter(), Iterables.indexOf(csv.fields(), settings.namesInFiles(column)::contains));
+    }
+
     private static boolean agreeWhereGiven(@Nullable Object one, @Nullable Object other) {
         return one == null || other == null || one.equals(other);
     }
@@ -94,6 +104,7 @@ public record FileReading(@Nullable String path, SideSettings settings) {
                         Map.of(),
                         settings.table(),
                         null,
-                        settings.notReadBy()));
+                        settings.notReadBy(),
+ settings.csv()));
     }
 }

@@ -52,7 +52,6 @@ public record JobFile(Job job, byte @Nullable [] map) {
                         "live",
                         "unmapped",
                         "keptUntil",
-                        "format",
                         "catalog",
                         "signAs",
                         "timeZone",
@@ -75,12 +74,13 @@ public record JobFile(Job job, byte @Nullable [] map) {
         boolean live = archive.find("live").map(Setting::flag).orElse(false);
         LocalDate keptUntil = archive.find("keptUntil").map(JobFile::keptUntil).orElse(null);
         SideSettings archiveSettings = SideSection.withNotReadBy(
-                        SideSection.read(archive::find, columns, key, true).withTable(SideSection.table(archive)),
+                        CsvSection.read(SideSection.read(archive::find, columns, key, true), archive::find, columns, PathPattern.archive(archivePath, columns).columns()).withTable(SideSection.table(archive)),
                         archive)
                 .withUnmapped(archive.find("unmapped")
                         .map(given -> SideSection.unmapped(given, live))
                         .orElse(null));
         archive.find("format")
+                .filter(_ -> archiveSettings.table() != null)
                 .ifPresent(given -> given.check(() -> TableSettings.checkArchive(archivePath, archiveSettings.skip())));
         archive.find("nulls")
                 .ifPresent(given ->

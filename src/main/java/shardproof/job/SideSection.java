@@ -18,7 +18,7 @@ final class SideSection {
     static String[] keysWith(String... own) {
         return Stream.concat(
                         Stream.of(own),
-                        Stream.of("profile", "names", "uncompared", "units", "nulls", "skip", "at", "assume"))
+                        Stream.of("profile", "names", "uncompared", "units", "nulls", "skip", "at", "assume", "format", "csv"))
                 .toArray(String[]::new);
     }
 
@@ -40,7 +40,7 @@ final class SideSection {
                 uncomparedNames,
                 names,
                 columns,
-                archive && section.apply("format").isPresent())));
+                archive && section.apply("format").filter(format -> !CsvSection.namesFiles(format)).isPresent())));
 
         Map<String, Unit> units = new HashMap<>();
         for (Setting entry : section.apply("units").map(Setting::entries).orElse(List.of())) {
@@ -67,18 +67,21 @@ final class SideSection {
                 .map(given -> assumptions(given, archive))
                 .orElse(List.of());
         return new SideSettings(
-                profileName, names, uncomparedNames, globs, at, assume, units, nulls, null, null, List.of());
+                profileName, names, uncomparedNames, globs, at, assume, units, nulls, null, null, List.of(), null);
     }
 
     /** The archive's keys that make it a table; null if it has none. */
     static @Nullable TableSettings table(Setting archive) {
         String catalog = archive.find("catalog").map(Setting::text).orElse(null);
         String signAs = archive.find("signAs").map(Setting::text).orElse(null);
-        if (Stream.of("format", "catalog", "signAs", "timeZone")
+        if (archive.find("format").map(CsvSection::namesFiles).orElse(true) && Stream.of("catalog", "signAs", "timeZone")
                 .allMatch(key -> archive.find(key).isEmpty())) {
             return null;
         }
         String word = archive.get("format").text();
+        if (CsvSection.namesFiles(archive.get("format"))) {
+            throw archive.get("format").fault("only a table takes a catalog, signAs or a timeZone");
+        }
         TableSettings.Format format = archive.get("format").locate(() -> TableSettings.Format.parse(word));
         archive.find("catalog").ifPresent(given -> given.locate(() -> new TableSettings(format, catalog, null)));
         archive.find("signAs").ifPresent(given -> given.locate(() -> new TableSettings(format, catalog, signAs)));

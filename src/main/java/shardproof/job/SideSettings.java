@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param table null for plain folders, as every source is
  * @param unmapped see {@link Job#ignoresUnmapped}
  * @param notReadBy the engines that, as the operator states, neither read nor rewrite the archive, sorted
+ * @param csv null for Parquet
  */
 public record SideSettings(
         @Nullable String profile,
@@ -46,7 +47,8 @@ public record SideSettings(
         @JsonInclude(NON_EMPTY) Map<String, String> nulls,
         @Nullable TableSettings table,
         @Nullable Unmapped unmapped,
-        @JsonInclude(NON_EMPTY) List<QueryEngine> notReadBy) {
+        @JsonInclude(NON_EMPTY) List<QueryEngine> notReadBy,
+ @Nullable CsvDialect csv) {
     /** What becomes of an archive row whose value the shard map lacks, if it is not to refuse the job. */
     public enum Unmapped {
         @JsonProperty("ignore")
@@ -65,6 +67,7 @@ public record SideSettings(
         nulls = sorted(nulls);
         notReadBy = JobRules.sortedSet(notReadBy);
         QueryEngine.checkNotReadBy(notReadBy, table);
+        JobRules.require(csv == null || table == null, "a table's files cannot be CSV");
     }
 
     /** Settings that give each column one name, and say nothing about its values or the store. */
@@ -81,24 +84,28 @@ public record SideSettings(
                 Map.of(),
                 null,
                 null,
-                List.of());
+                List.of(), null);
     }
 
     public SideSettings withAt(List<String> other) {
         return new SideSettings(
-                profile, names, uncompared, skip, other, assume, units, nulls, table, unmapped, notReadBy);
+                profile, names, uncompared, skip, other, assume, units, nulls, table, unmapped, notReadBy, csv);
     }
 
     public SideSettings withAssume(List<Assumption> other) {
-        return new SideSettings(profile, names, uncompared, skip, at, other, units, nulls, table, unmapped, notReadBy);
+        return new SideSettings(profile, names, uncompared, skip, at, other, units, nulls, table, unmapped, notReadBy, csv);
     }
 
     public SideSettings withTable(@Nullable TableSettings other) {
-        return new SideSettings(profile, names, uncompared, skip, at, assume, units, nulls, other, unmapped, notReadBy);
+        return new SideSettings(profile, names, uncompared, skip, at, assume, units, nulls, other, unmapped, notReadBy, csv);
+    }
+
+    public SideSettings withCsv(@Nullable CsvDialect other) {
+        return new SideSettings(profile, names, uncompared, skip, at, assume, units, nulls, table, unmapped, notReadBy, other);
     }
 
     public SideSettings withNotReadBy(List<QueryEngine> other) {
-        return new SideSettings(profile, names, uncompared, skip, at, assume, units, nulls, table, unmapped, other);
+        return new SideSettings(profile, names, uncompared, skip, at, assume, units, nulls, table, unmapped, other, csv);
     }
 
     /** Those of some engines that must get the source's rows from the archive. */
@@ -118,14 +125,14 @@ public record SideSettings(
     }
 
     public SideSettings withUnmapped(@Nullable Unmapped other) {
-        return new SideSettings(profile, names, uncompared, skip, at, assume, units, nulls, table, other, notReadBy);
+        return new SideSettings(profile, names, uncompared, skip, at, assume, units, nulls, table, other, notReadBy, csv);
     }
 
     /** The same with other settings for single columns. */
     public SideSettings withColumns(
             Map<String, List<String>> otherNames, Map<String, Unit> otherUnits, Map<String, String> otherNulls) {
         return new SideSettings(
-                profile, otherNames, uncompared, skip, at, assume, otherUnits, otherNulls, table, unmapped, notReadBy);
+                profile, otherNames, uncompared, skip, at, assume, otherUnits, otherNulls, table, unmapped, notReadBy, csv);
     }
 
     /** The same, where the settings that {@code other} has for single columns count first. */

@@ -1,5 +1,7 @@
 package shardproof.job;
 
+import java.util.function.Function;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
@@ -18,6 +20,10 @@ import shardproof.row.Column;
 final class SourceSection {
     private final Setting defaults;
     private final int shardCount;
+
+    /** The column of the rule origin, if that is the job's. */
+    private final Set<String> supplied;
+
     private final List<Column> columns;
     private final List<String> keyColumns;
     private final Map<String, SideSettings> settingsByWave = new HashMap<>();
@@ -25,11 +31,12 @@ final class SourceSection {
     private final Map<Path, Map<Integer, Long>> countFiles = new HashMap<>();
     private final Map<String, String> patterns = new HashMap<>();
 
-    private SourceSection(Setting defaults, int shardCount, List<Column> columns, List<String> keyColumns) {
+    private SourceSection(Setting defaults, ShardSection shards, List<Column> columns, List<String> keyColumns) {
         this.keyColumns = keyColumns;
         this.columns = columns;
         this.defaults = defaults;
-        this.shardCount = shardCount;
+        shardCount = shards.count();
+        supplied = shards.scheme().formula() == ShardScheme.Formula.ORIGIN ? Set.of(shards.column()) : Set.of();
     }
 
     static List<Job.Source> read(
@@ -37,7 +44,7 @@ final class SourceSection {
         int shardCount = shardSection.count();
         SourceSection section = new SourceSection(
                 source.withKeys(keysWith("path", "direct", "snapshot", "rows", "shards")),
-                shardCount,
+                shardSection,
                 columns,
                 keyColumns);
         source.find("shards").ifPresent(shards -> shards.entries().forEach(section::addWave));
@@ -59,6 +66,7 @@ final class SourceSection {
             throw source.fault("source has a table, but lacks 'database'");
         }
         source.check(() -> JobRules.checkSources(sources, shardSection.scheme().names()));
+        source.check(() -> CsvDialect.requireCounts(sources));
         return sources;
     }
 
@@ -88,14 +96,21 @@ final class SourceSection {
         if (path.isEmpty() && (database == null || !direct.map(Setting::flag).orElse(!anyExport))) {
             return new Job.Source(null, null, null);
         }
+        SideSettings settings = settingsByWave.computeIfAbsent(waves.getOrDefault(shard, defaults).name(), _ -> settings(shard));
         return new Job.Source(
                 path.map(this::pattern).orElseGet(() -> requireNonNull(database).path()),
                 find(shard, "snapshot").map(SourceSection::snapshot).orElse(null),
                 find(shard, "rows").map(rows -> rows(rows, shard)).orElse(null),
-                settingsByWave.computeIfAbsent(
-                        waves.getOrDefault(shard, defaults).name(),
-                        _ -> SideSection.read(key -> find(shard, key), columns, keyColumns, false)),
+                path.isPresent() ? settings : settings.withCsv(null),
                 database);
+    }
+
+    private SideSettings settings(int shard) {
+        find(shard, "format").filter(format -> !CsvSection.namesFiles(format)).ifPresent(format -> {
+            throw format.fault("a source's format is parquet or csv, and '" + format.text() + "' is not read");
+        });
+        Function<String, Optional<Setting>> section = key -> find(shard, key);
+        return CsvSection.read(SideSection.read(section, columns, keyColumns, false), section, columns, supplied);
     }
 
     private Optional<Setting> find(int shard, String key) {

@@ -38,7 +38,7 @@ public record TableSettings(
             return Enums.getIfPresent(Format.class, Ascii.toUpperCase(text))
                     .toJavaUtil()
                     .orElseThrow(() -> new BadInputException(
-                            "unknown format '" + text + "': give iceberg or delta, or none for plain Parquet folders"));
+                            "unknown format '" + text + "': give iceberg, delta or csv, or none for plain Parquet folders"));
         }
 
         @JsonValue

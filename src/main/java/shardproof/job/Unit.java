@@ -3,6 +3,7 @@ package shardproof.job;
 import static java.util.stream.Collectors.joining;
 import static shardproof.row.ColumnType.BOOL;
 import static shardproof.row.ColumnType.DATE;
+import static shardproof.row.ColumnType.FLOAT;
 import static shardproof.row.ColumnType.INT;
 import static shardproof.row.ColumnType.INTERVAL;
 import static shardproof.row.ColumnType.TIME;
@@ -31,7 +32,9 @@ public enum Unit {
     /** Unannotated bytes are an unsigned number, as RDS and Spark store MySQL's BIT. */
     BIG_ENDIAN("big-endian", 0, INT, BOOL),
     /** The same in Debezium's order. */
-    LITTLE_ENDIAN("little-endian", 0, INT, BOOL);
+    LITTLE_ENDIAN("little-endian", 0, INT, BOOL),
+    /** A number in CSV is the shortest text of a 32-bit float, as PostgreSQL prints a {@code real}. It holds within lists too. */
+    FLOAT32("float32", 0, FLOAT);
 
     private final String text;
     private final int perSecond;

@@ -9,23 +9,28 @@ import java.util.HexFormat;
  * Reads a list as PostgreSQL prints an array, such as {@code {1,NULL,"a b"}}. It takes only what PostgreSQL prints, and
  * not all that it accepts: white space outside quotes, for one, would have to be dropped, and might be data.
  */
-final class ArrayText {
+public final class ArrayText {
     private static final byte[] NULL = "NULL".getBytes(US_ASCII);
 
     private final byte[] text;
     private final int to;
-    private final boolean lenient;
+    private final Elements elements;
     private int at;
 
-    private ArrayText(byte[] text, int from, int to, boolean lenient) {
-        this.lenient = lenient;
+    /** Reads the text of an element that is not NULL, and not bytes. */
+    public interface Elements {
+        void put(ValueWriter out, ColumnType type, byte[] text, int from, int to);
+    }
+
+    private ArrayText(byte[] text, int from, int to, Elements elements) {
+        this.elements = elements;
         this.text = text;
         this.to = to;
         at = from;
     }
 
-    static void parse(Column list, byte[] text, int from, int to, boolean lenient, ValueWriter out) {
-        ArrayText reader = new ArrayText(text, from, to, lenient);
+    public static void parse(Column list, byte[] text, int from, int to, Elements elements, ValueWriter out) {
+        ArrayText reader = new ArrayText(text, from, to, elements);
         if (reader.accept('[')) {
             throw InvalidValueException.of("is an array with bounds of its own, which a list would lose");
         }
@@ -35,10 +40,10 @@ final class ArrayText {
 
     private void list(Column list, ValueWriter out) {
         require(accept('{'));
-        Encoder elements = out.begin(ColumnType.LIST);
+        Encoder inner = out.begin(ColumnType.LIST);
         if (!accept('}')) {
             do {
-                element(list.children().getFirst(), elements);
+                element(list.children().getFirst(), inner);
             } while (accept(','));
             require(accept('}'));
         }
@@ -96,10 +101,8 @@ final class ArrayText {
     private void put(ColumnType type, byte[] source, int from, int to, Encoder out) {
         if (type == ColumnType.BYTES) {
             putHex(source, from, to, out);
-        } else if (lenient) {
-            out.putTextLeniently(type, source, from, to);
         } else {
-            out.putText(type, source, from, to);
+            elements.put(out, type, source, from, to);
         }
     }
 

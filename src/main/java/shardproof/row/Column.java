@@ -130,4 +130,9 @@ public record Column(
                 .max()
                 .orElse(0);
     }
+
+    /** The elements of a list, at whatever depth its lists end. Any other column gives itself. */
+    public Column innermost() {
+        return type == ColumnType.LIST ? children.getFirst().innermost() : this;
+    }
 }

@@ -244,6 +244,13 @@ public final class ColumnVector extends ValueWriter {
         }
     }
 
+    /** The same for ints. */
+    public void putIntTexts(byte[] text, int[] textOffsets, int[] textLengths, int count) {
+        for (int i = 0; i < count; i++) {
+            NumberText.parseInt(text, textOffsets[i], textOffsets[i] + textLengths[i], false, this);
+        }
+    }
+
     /** Becomes the given rows of {@code source}, which may be this vector if the rows rise. */
     public void gather(ColumnVector source, int[] rows, int count) {
         int least = source.shortest();

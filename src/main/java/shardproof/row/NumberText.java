@@ -24,6 +24,10 @@ final class NumberText {
     private NumberText() {}
 
     static boolean parseBool(byte[] text, int from, int to) {
+        // PostgreSQL's spelling needs no string.
+        if (to - from == 1 && (text[from] == 't' || text[from] == 'f')) {
+            return text[from] == 't';
+        }
         return switch (ascii(text, from, to).toLowerCase(Locale.ROOT)) {
             case "true", "t", "1" -> true;
             case "false", "f", "0" -> false;
@@ -149,6 +153,12 @@ final class NumberText {
         long pairs = (digits + (digits >>> 8) * 10) & 0x00ff_00ff_00ff_00ffL;
         long fours = (pairs + (pairs >>> 16) * 100) & 0x0000_ffff_0000_ffffL;
         return (fours + (fours >>> 32) * 10_000) & 0xffff_ffffL;
+    }
+
+    /** The text, if it is a decimal number of a bounded length. */
+    static String digits(byte[] text, int from, int to) {
+        requireShort(to - from, false);
+        return matching(DECIMAL, text, from, to, "is not a number");
     }
 
     private static String matching(Pattern pattern, byte[] text, int from, int to, String cause) {

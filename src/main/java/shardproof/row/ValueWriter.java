@@ -123,7 +123,7 @@ public abstract sealed class ValueWriter permits Encoder, ColumnVector {
     /** As {@link #putText(ColumnType, byte[], int, int)}, and reads a list as PostgreSQL prints an array. */
     public final void putText(Column column, byte[] text, int from, int to) {
         if (column.type() == ColumnType.LIST) {
-            ArrayText.parse(column, text, from, to, false, this);
+            ArrayText.parse(column, text, from, to, ValueWriter::putText, this);
         } else {
             putText(column.type(), text, from, to);
         }
@@ -132,7 +132,7 @@ public abstract sealed class ValueWriter permits Encoder, ColumnVector {
     /** As {@link #putTextLeniently(ColumnType, byte[], int, int)}, for a list too. */
     public final void putTextLeniently(Column column, byte[] text, int from, int to) {
         if (column.type() == ColumnType.LIST) {
-            ArrayText.parse(column, text, from, to, true, this);
+            ArrayText.parse(column, text, from, to, ValueWriter::putTextLeniently, this);
         } else {
             putTextLeniently(column.type(), text, from, to);
         }

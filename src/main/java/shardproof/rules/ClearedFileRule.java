@@ -1,5 +1,6 @@
 package shardproof.rules;
 
+import shardproof.job.CsvDialect;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
@@ -98,7 +99,7 @@ public record ClearedFileRule(Job job, List<Obligation> covering) {
     public boolean couldBeRead() {
         Set<String> known = namesHere();
         Terms terms = first().terms();
-        return terms.columns().stream()
+        return namesSayNothing() || terms.columns().stream()
                 .filter(column -> !terms.optional().contains(column.name()) && column.defaultValue() == null)
                 .noneMatch(column -> Collections.disjoint(known, side().namesInFiles(column.name())));
     }
@@ -139,7 +140,11 @@ public record ClearedFileRule(Job job, List<Obligation> covering) {
         // The terms of a release by an earlier version may name a later archive than its certificate does.
         String own = certificate(first()).map(Certificate::archivePath).orElse(terms.archivePath());
         return !archive().startsWith(Locations.topFolder(own))
-                && !Collections.disjoint(namesHere(), knownNames(terms.columns(), side()));
+                && (namesSayNothing() || !Collections.disjoint(namesHere(), knownNames(terms.columns(), side())));
+    }
+
+    private boolean namesSayNothing() {
+        return CsvDialect.lacksHeader(job.archiveSettings()) || CsvDialect.lacksHeader(side());
     }
 
     /** No edit moves released rows to another shard, if their placing is known. */

@@ -1,5 +1,6 @@
 package shardproof.rules;
 
+import java.util.Objects;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
@@ -84,10 +85,13 @@ public record Rereading(
                 : null;
     }
 
-    /** The settings may have been edited for a later wave, whose files have fewer columns or other names. */
+    /** The settings may have been edited for a later wave, whose files have fewer columns, other names or another format. */
     private static boolean editExplains(Refusal fault, Decision.Source released, Job.Source asked) {
         SideSettings then = released.export().settings();
         SideSettings now = asked.settings();
+        if (!Objects.equals(now.csv(), then.csv())) {
+            return true;
+        }
         if (fault.code() == Code.VALUE_INVALID) {
             return !(now.units().equals(then.units()) && now.nulls().equals(then.nulls()));
         }

@@ -69,6 +69,7 @@ final class Magnitudes {
 
     private static @Nullable BigDecimal inUnit(Unit unit, ColumnType stored, String text) {
         return switch (unit) {
+            case FLOAT32 -> null;
             case DAYS -> stored == INT ? of(INT, text) : null;
             case SECONDS, MILLIS, MICROS, NANOS ->
                 stored == INT ? new BigDecimal(text).divide(BigDecimal.valueOf(unit.perSecond())) : null;

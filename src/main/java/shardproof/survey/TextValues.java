@@ -71,7 +71,7 @@ final class TextValues {
         if (type.type() == ColumnType.LIST) {
             Set<String> elements = new HashSet<>();
             known.forEach(text -> addElements(asLists(type), text, elements));
-            return surviveRoundTrip(innermost(type), scale, elements);
+            return surviveRoundTrip(type.innermost(), scale, elements);
         }
         if (known.isEmpty()) {
             return LOSSLESS.contains(type.type());
@@ -91,10 +91,6 @@ final class TextValues {
             }
         }
         return true;
-    }
-
-    private static Column innermost(Column type) {
-        return type.type() == ColumnType.LIST ? innermost(type.children().getFirst()) : type;
     }
 
     /** Lists as deep as the type's, of strings. */

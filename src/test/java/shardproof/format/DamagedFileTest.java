@@ -81,7 +81,7 @@ class DamagedFileTest {
         refused(TestFile.segment("\ufeff{\"id\": 1}\n".getBytes(UTF_8)), "JSON Lines");
         refused(
                 TestFile.segment(TestFile.compress(CompressionCodec.GZIP, new byte[9])),
-                "compressed CSV or JSON Lines");
+                "has compressed");
         refused(TestFile.segment("Obj\1\4".getBytes(UTF_8)), "Avro");
     }
 

@@ -150,6 +150,9 @@ public final class Certificates {
 
     private static ObjectNode side(ObjectNode side, @Nullable String path, SideSettings settings) {
         side.put("path", path).setAll(Json.MAPPER.<ObjectNode>valueToTree(settings));
+        if (settings.csv() != null) {
+            side.put("format", "csv");
+        }
         return side.remove("table") instanceof ObjectNode table ? side.setAll(table) : side;
     }
 }

@@ -1,5 +1,7 @@
 package shardproof.format.any;
 
+import shardproof.format.csv.CsvReader;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import shardproof.format.FileContent;
 import shardproof.format.FileDescription;
@@ -14,6 +16,7 @@ import shardproof.row.Column;
 /** Reads each file in its {@link ReadOptions#format}. One thread uses it, for many files. */
 public final class AnyReader implements RowReader {
     private final RowReader parquet;
+    private @Nullable RowReader csv;
 
     public AnyReader(List<Column> columns) {
         this(columns, -1);
@@ -28,6 +31,7 @@ public final class AnyReader implements RowReader {
     public static FileDescription describe(FileFormat format, FileContent file) throws FileFault {
         return switch (format) {
             case FileFormat.Parquet _ -> ParquetReader.describe(file);
+            case FileFormat.Csv csv -> CsvReader.describe(csv, file);
         };
     }
 
@@ -52,11 +56,15 @@ public final class AnyReader implements RowReader {
     @Override
     public void close() {
         parquet.close();
+        if (csv != null) {
+ csv.close();
+ }
     }
 
     private RowReader readerOf(FileFormat format) {
         return switch (format) {
             case FileFormat.Parquet _ -> parquet;
+            case FileFormat.Csv _ -> csv = csv != null ? csv : new CsvReader(columns());
         };
     }
 }

@@ -158,7 +158,7 @@ record ColumnPlanner(Schema schema, Writer writer, ReadOptions options, Set<Stri
                 if (options.side().namesInFiles(name).stream().anyMatch(other::equalsIgnoreCase)
                         && schema.columns().stream()
                                 .anyMatch(field -> field.name().equals(other))) {
-                    return ReadContext.readBack(
+                    return FileFault.readBack(
                                     "the file lacks it, but query engines ignore case, and read the uncompared column "
                                             + FileFault.quote(other) + " in its place")
                             .inColumn(name);
@@ -167,7 +167,7 @@ record ColumnPlanner(Schema schema, Writer writer, ReadOptions options, Set<Stri
         }
         for (PandasNote.RangeIndex index : writer.pandas().indexes()) {
             if (isListed(index, columns)) {
-                return ReadContext.readBack("only the footer's pandas key holds it, which no other engine reads")
+                return FileFault.readBack("only the footer's pandas key holds it, which no other engine reads")
                         .inColumn(index.name());
             }
         }

@@ -1,5 +1,6 @@
 package shardproof.format.parquet;
 
+import shardproof.format.Signature;
 import static shardproof.format.parquet.Thrift.STOP;
 
 import java.util.ArrayList;
@@ -100,7 +101,7 @@ record Footer(
         if (head != PAR1) {
             throw head == PARE
                     ? new FileFault(Code.FILE_UNSUPPORTED, StoredChunk.ENCRYPTED)
-                    : OtherFormats.refusal(file);
+                    : otherFormat(file);
         }
         if (size < MAGIC_BYTES + TAIL_BYTES || file.intAt(size - MAGIC_BYTES) != PAR1) {
             throw FileFault.damaged("the footer is cut short");
@@ -173,5 +174,12 @@ record Footer(
                 in.skip();
             }
         }
+    }
+
+    private static FileFault otherFormat(FileWindow file) {
+        String cause = Signature.of(file.content())
+                .map(kind -> "it looks like " + kind + (kind.mayBeCsv() ? "; CSV needs `format: csv` on its side" : ", which is not read"))
+                .orElse("it does not start with PAR1");
+        return new FileFault(Code.FILE_UNSUPPORTED, "not a Parquet file: " + cause);
     }
 }

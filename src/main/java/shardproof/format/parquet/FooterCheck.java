@@ -27,7 +27,7 @@ final class FooterCheck {
             return null;
         } catch (FileFault e) {
             Grammar.parse(footer.bytes(), new FileMetaData());
-            return ReadContext.readBack("the footer breaks the format's rules, so query engines cannot open the file");
+            return FileFault.readBack("the footer breaks the format's rules, so query engines cannot open the file");
         }
     }
 

@@ -1,5 +1,6 @@
 package shardproof.format.parquet;
 
+import shardproof.format.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +56,7 @@ final class Memory implements AutoCloseable {
         try {
             return new byte[length + ColumnVector.SLACK_BYTES];
         } catch (OutOfMemoryError e) {
-            throw heapTooSmall(length, Runtime.getRuntime().maxMemory());
+            throw MemoryBudget.heapTooSmall(length, Runtime.getRuntime().maxMemory());
         }
     }
 
@@ -121,7 +122,7 @@ final class Memory implements AutoCloseable {
         final void use(long bytes) throws FileFault {
             long total = usedBytes - used + bytes;
             if (total > budget.readerLimitBytes()) {
-                throw heapTooSmall(total, budget.heapBytes);
+                throw MemoryBudget.heapTooSmall(total, budget.heapBytes);
             }
             if (total + spareBytes > grantedBytes) {
                 if (total + spareBytes > budget.readerLimitBytes() || !account.tryGrow(total + spareBytes)) {
@@ -249,14 +250,5 @@ final class Memory implements AutoCloseable {
     private long footprint(int arrayLength) {
         long bytes = (long) arrayLength + ARRAY_HEADER_BYTES;
         return bytes <= regionBytes / 2 ? bytes : Math.ceilDiv(bytes, regionBytes) * regionBytes;
-    }
-
-    private static FileFault heapTooSmall(long bytes, long heapBytes) {
-        return FileFault.of(
-                        Code.FILE_OVER_LIMIT,
-                        "reading needs %d MiB at once, which a heap of %d MiB cannot spare; give the worker more memory",
-                        bytes >> 20,
-                        heapBytes >> 20)
-                .ofThisMachine();
     }
 }

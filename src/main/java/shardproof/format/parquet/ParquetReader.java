@@ -1,5 +1,6 @@
 package shardproof.format.parquet;
 
+import shardproof.format.MemoryBudget;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.foreign.MemorySegment;

@@ -1,5 +1,6 @@
 package shardproof.format.parquet;
 
+import shardproof.format.MemoryBudget;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -71,13 +72,7 @@ final class ReadContext implements AutoCloseable {
     }
 
     void deferReadBack(String column, String cause) {
-        defer(readBack(cause).inColumn(column));
-    }
-
-    static FileFault readBack(String cause) {
-        String advice = ". Write the file anew, and keep the original until verify or audit passes: an engine that"
-                + " misreads it would lose rows in the rewrite";
-        return new FileFault(Code.READ_BACK, cause + advice);
+        defer(FileFault.readBack(cause).inColumn(column));
     }
 
     @Nullable

@@ -1,5 +1,6 @@
 package shardproof.format.parquet;
 
+import shardproof.format.BatchColumn;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static shardproof.format.RowReader.BATCH_ROWS;
@@ -131,7 +132,7 @@ final class RowGroupReader implements RowReader.Batch {
                 column.keep(reader.values(size, column.entries(), leftOut));
             } else {
                 checkState(!isStored(index), "a column is asked for that was not opened");
-                column.repeat(pathValue(index), size);
+                column.repeat(path.valueOf(columns.get(index), defaults[index]), size);
             }
             if (namesFolder(index)) {
                 checkFolder(columns.get(index).name(), column.expanded());
@@ -258,23 +259,6 @@ final class RowGroupReader implements RowReader.Batch {
         }
     }
 
-    /** The value of a column that the file lacks: its folder's, or else its default, or else null for NULL. */
-    private byte @Nullable [] pathValue(int index) throws FileFault {
-        Column column = columns.get(index);
-        byte[] value = path.bound().get(column.name());
-        if (value != null && value.length == 0) {
-            throw FileFault.of(
-                            Code.VALUE_INVALID,
-                            "the file leaves it to a folder whose name cannot be read exactly as %s. If that name is"
-                                    + " NULL, which engines read in two ways, rename it to %s for NULL, or to %%4EULL"
-                                    + " for the text",
-                            column.typeText(),
-                            FolderText.NULL_FOLDER)
-                    .inColumn(column.name());
-        }
-        return value != null ? value : defaults[index];
-    }
-
     /** Whether a folder that the job's pattern does not bind is named after the column, and must be held to it. */
     private boolean namesFolder(int index) {
         return !path.unbound().isEmpty()
@@ -283,29 +267,9 @@ final class RowGroupReader implements RowReader.Batch {
     }
 
     private void checkFolder(String name, ColumnVector values) throws FileFault {
-        byte[] encoded = requireNonNull(path.unbound().get(name));
-        boolean[] agrees = new boolean[size];
-        ColumnVector expected = new ColumnVector(values.type(), 1);
-        for (int at = 0; at < encoded.length; at += Encoding.length(encoded, at)) {
-            expected.repeat(Arrays.copyOfRange(encoded, at, at + Encoding.length(encoded, at)), 1);
-            for (int row = 0; row < size; row++) {
-                agrees[row] |= values.same(row, expected, 0);
-            }
+        FileFault readBack = path.check(name, values, context.isArchive());
+        if (readBack != null) {
+            context.defer(readBack);
         }
-        if (!Booleans.contains(agrees, false)) {
-            return;
-        }
-        String cause = "a folder in the file's path is named after it, and a row holds another value than that folder";
-        if (!context.isArchive()) {
-            throw FileFault.of(
-                            Code.COLUMNS_DIFFER,
-                            "%s. If nobody needs the folder's value, add its name and an equals sign, as in %s, to the"
-                                    + " source's `uncompared`",
-                            cause,
-                            FileFault.quote(name + "="))
-                    .inColumn(name);
-        }
-        context.deferReadBack(
-                name, cause + ", from which query engines take the column, so give the folder another name");
     }
 }

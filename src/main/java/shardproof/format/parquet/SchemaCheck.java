@@ -33,7 +33,7 @@ final class SchemaCheck {
             new SchemaCheck(schema, writer).check(compared);
             return null;
         } catch (FileFault e) {
-            return ReadContext.readBack(String.valueOf(e.getMessage()));
+            return FileFault.readBack(String.valueOf(e.getMessage()));
         }
     }
 

@@ -156,7 +156,7 @@ final class StoredPage {
                         "a page is damaged: it does not give %d bytes under the codec %s", length, used);
             }
             if (strict) {
-                context.defer(ReadContext.readBack(
+                context.defer(FileFault.readBack(
                         "a page breaks the rules of the codec " + used + ", so query engines cannot read it"));
             }
         }

@@ -33,6 +33,7 @@ final class UnitConversion {
             case SINCE_1970 -> meaning == Meaning.TIMESTAMP;
             case YEAR -> meaning == Meaning.DATE;
             case BIG_ENDIAN, LITTLE_ENDIAN -> meaning == Meaning.BINARY;
+            case FLOAT32 -> false;
         };
         return applies ? new UnitConversion(unit, type, times) : null;
     }

@@ -78,6 +78,7 @@ interface FieldDecoder {
         var values = new UnitValues(unit, column.type());
         WireFormat format = stored.format();
         return switch (unit) {
+            case FLOAT32 -> null;
             case BIG_ENDIAN, LITTLE_ENDIAN -> format == WireFormat.BYTES ? values::putDigits : null;
             case SINCE_1970 ->
                 format == WireFormat.TIMESTAMP || format == WireFormat.TIMESTAMP_TEXT

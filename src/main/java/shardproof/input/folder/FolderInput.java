@@ -1,5 +1,10 @@
 package shardproof.input.folder;
 
+import shardproof.job.ShardScheme;
+import shardproof.job.CsvDialect;
+import shardproof.job.SideSettings;
+import java.util.HashSet;
+import java.util.Set;
 import java.io.IOException;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -47,6 +52,16 @@ public record FolderInput(Layout layout, Supplier<Listing> listing) implements I
 
     /** By the job that lists the file, even if it is read under the terms of a release whose files had another format. */
     public static FileFormat formatOf(Layout layout, StoredFile file) {
-        return FileFormat.of(layout.job().settingsOf(layout.ownerOf(file)), file.path());
+        int owner = layout.ownerOf(file);
+        SideSettings side = layout.job().settingsOf(owner);
+        Set<String> supplied = new HashSet<>();
+        // The dialect's fields allow for an archive's pattern and a source's origin, but each source file has its own folders.
+        if (owner >= 0 && CsvDialect.lacksHeader(side) && layout.classify(file) instanceof FileRole.Data role) {
+            supplied.addAll(role.pathValues().keySet());
+            if (ShardScheme.originOf(layout.job(), owner) != null) {
+                supplied.remove(layout.job().shardColumn());
+            }
+        }
+        return FileFormat.of(side, file.path(), supplied);
     }
 }

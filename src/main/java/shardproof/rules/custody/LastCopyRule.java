@@ -153,7 +153,18 @@ public record LastCopyRule(Job job, SideSettings side, SourceTraits traits) {
     private boolean keeps(Column own, Column column, Owed owed) {
         return own.typeText().equals(column.typeText())
                 && (!traits.lacking().contains(own.name()) || isOwnOrigin(own, owed))
-                && !side.nulls().containsKey(own.name());
+                && !side.nulls().containsKey(own.name())
+                && hasHomesDialect(own, column, owed);
+    }
+
+    /** CSV gives other values under another dialect, and other floats with their unit than without it. */
+    private boolean hasHomesDialect(Column own, Column column, Owed owed) {
+        return side.csv() == null
+                || owed.homes().stream()
+                        .map(Home::settings)
+                        .filter(home -> home.csv() != null)
+                        .allMatch(home -> side.csv().equals(home.csv())
+                                && side.units().get(own.name()) == home.units().get(column.name()));
     }
 
     /**

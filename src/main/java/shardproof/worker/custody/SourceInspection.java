@@ -138,7 +138,7 @@ record SourceInspection(TaskContext context, Manifests manifests) {
     /** Those of the job's columns that a file's footer has. */
     private Set<String> columnsOf(StoredFile file, SideSettings side) throws FileFault {
         List<String> stored = Lists.transform(
-                AnyReader.describe(FileFormat.of(side, file.path()), new RangedContent(context.store, file))
+                AnyReader.describe(FileFormat.of(side, file.path(), Set.of()), new RangedContent(context.store, file))
                         .columns(),
                 FileDescription.FileColumn::name);
         return Column.names(context.job.columns()).stream()

@@ -1,5 +1,6 @@
 package shardproof.format.parquet;
 
+import shardproof.format.MemoryBudget;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

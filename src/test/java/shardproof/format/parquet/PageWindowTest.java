@@ -1,5 +1,6 @@
 package shardproof.format.parquet;
 
+import shardproof.format.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.foreign.MemorySegment;

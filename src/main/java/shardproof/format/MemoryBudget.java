@@ -1,5 +1,6 @@
-package shardproof.format.parquet;
+package shardproof.format;
 
+import shardproof.common.Code;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
@@ -11,10 +12,10 @@ import org.jspecify.annotations.Nullable;
  * The heap that all readers of a process share. A reader waits for room before it starts a row group, in order of
  * arrival. If readers then outgrow the budget, one of them at a time may exceed it, so that some reader always finishes.
  */
-final class MemoryBudget {
-    static final MemoryBudget PROCESS = new MemoryBudget(Runtime.getRuntime().maxMemory());
+public final class MemoryBudget {
+    public static final MemoryBudget PROCESS = new MemoryBudget(Runtime.getRuntime().maxMemory());
 
-    final long heapBytes;
+    public final long heapBytes;
 
     /** The rest of the heap is for the workers' own buffers, for a reader that exceeds this, and for the collector. */
     private final long capacityBytes;
@@ -24,28 +25,38 @@ final class MemoryBudget {
     private @Nullable Account overdrawn;
     private long chargedBytes;
 
-    MemoryBudget(long heapBytes) {
+    public MemoryBudget(long heapBytes) {
         this.heapBytes = heapBytes;
         capacityBytes = heapBytes / 8 * 3;
     }
 
     /** The most that one reader may hold. */
-    long readerLimitBytes() {
+    public long readerLimitBytes() {
         return heapBytes / 2;
     }
 
+    /** The fault of a file that needs more than a reader may hold. */
+    public static FileFault heapTooSmall(long bytes, long heapBytes) {
+        return FileFault.of(
+                        Code.FILE_OVER_LIMIT,
+                        "reading needs %d MiB at once, which a heap of %d MiB cannot spare; give the worker more memory",
+                        bytes >> 20,
+                        heapBytes >> 20)
+                .ofThisMachine();
+    }
+
     /** One reader's part of the budget. Between row groups it still pays for the arrays that the reader keeps. */
-    final class Account {
+    public final class Account {
         private final Runnable dropKeptArrays;
         private long bytes;
 
         /** Other threads call {@code dropKeptArrays}, but only between {@link #leave} and {@link #enter}. */
-        Account(Runnable dropKeptArrays) {
+        public Account(Runnable dropKeptArrays) {
             this.dropKeptArrays = dropKeptArrays;
         }
 
         /** Waits until there is room, or nobody else reads, and returns the bytes that the account now has. */
-        long enter(long wanted) {
+        public long enter(long wanted) {
             synchronized (MemoryBudget.this) {
                 idle.remove(this);
                 if (!queue.isEmpty() || !admits(wanted)) {
@@ -60,7 +71,7 @@ final class MemoryBudget {
         }
 
         /** Raises the account if there is room now. */
-        boolean tryGrow(long wanted) {
+        public boolean tryGrow(long wanted) {
             synchronized (MemoryBudget.this) {
                 boolean room = makeRoom(wanted - bytes);
                 if (room) {
@@ -70,7 +81,7 @@ final class MemoryBudget {
             }
         }
 
-        void grow(long wanted) {
+        public void grow(long wanted) {
             synchronized (MemoryBudget.this) {
                 await(() -> makeRoom(wanted - bytes) || overdrawn == null || overdrawn == this);
                 charge(wanted);
@@ -78,7 +89,7 @@ final class MemoryBudget {
             }
         }
 
-        void leave(long keptBytes) {
+        public void leave(long keptBytes) {
             synchronized (MemoryBudget.this) {
                 overdrawn = overdrawn == this ? null : overdrawn;
                 idle.add(this);
@@ -86,7 +97,7 @@ final class MemoryBudget {
             }
         }
 
-        void close() {
+        public void close() {
             synchronized (MemoryBudget.this) {
                 idle.remove(this);
                 evict();

@@ -1,21 +1,20 @@
-package shardproof.format.parquet;
+package shardproof.format;
 
 import static java.util.Objects.requireNonNull;
 import static shardproof.format.ColumnValues.IN_ORDER;
 import static shardproof.format.RowReader.BATCH_ROWS;
 
 import org.jspecify.annotations.Nullable;
-import shardproof.format.ColumnValues;
 import shardproof.row.ColumnType;
 import shardproof.row.ColumnVector;
 import shardproof.row.Encoding;
 
 /** Holds one column's values while their batch lasts. Each array is made when it is first needed. */
-final class BatchColumn {
+public final class BatchColumn {
     private static final int[] ZEROS = new int[BATCH_ROWS];
 
     /** Whether the column's reader has gone past the batch. */
-    boolean isRead;
+    public boolean isRead;
 
     private final ColumnType type;
     private @Nullable ColumnVector entries;
@@ -28,26 +27,26 @@ final class BatchColumn {
     /** Stands for the one entry of a column that the open row group does not hold. */
     private @Nullable Object constant;
 
-    BatchColumn(ColumnType type) {
+    public BatchColumn(ColumnType type) {
         this.type = type;
     }
 
-    static ColumnVector newVector(ColumnType type) {
+    public static ColumnVector newVector(ColumnType type) {
         return new ColumnVector(type, BATCH_ROWS);
     }
 
-    ColumnVector entries() {
+    public ColumnVector entries() {
         entries = entries != null ? entries : newVector(type);
         return entries;
     }
 
-    ColumnVector expansion() {
+    public ColumnVector expansion() {
         expansion = expansion != null ? expansion : newVector(type);
         return expansion;
     }
 
     /** Takes what a reader gave, and copies the arrays that the next read would overwrite. */
-    void keep(ColumnValues read) {
+    public void keep(ColumnValues read) {
         int[] keptIndexes = IN_ORDER;
         if (read.dictionary() != null) {
             keptIndexes = indexes = copy(read.indexes(), read.count(), indexes);
@@ -60,7 +59,7 @@ final class BatchColumn {
     }
 
     /** Gives every row one value, which is the same throughout a row group. Without one they are NULL. */
-    void repeat(byte @Nullable [] encoded, int size) {
+    public void repeat(byte @Nullable [] encoded, int size) {
         boolean present = encoded != null && !Encoding.isNull(encoded, 0);
         if (constant == null) {
             constant = new Object();
@@ -72,25 +71,25 @@ final class BatchColumn {
         values = new ColumnValues(entries(), constant, ZEROS, IN_ORDER, present ? size : 0, size);
     }
 
-    ColumnValues values() {
+    public ColumnValues values() {
         return requireNonNull(values, "a column is asked for that was taken");
     }
 
-    ColumnVector expanded() {
+    public ColumnVector expanded() {
         if (expanded == null) {
             expanded = values().isPlain() ? values().entries() : values().expand(expansion());
         }
         return expanded;
     }
 
-    void nextBatch() {
+    public void nextBatch() {
         isRead = false;
         values = null;
         expanded = null;
     }
 
     /** Lets go of the row group's arrays. */
-    void release() {
+    public void release() {
         nextBatch();
         constant = null;
         if (entries != null) {

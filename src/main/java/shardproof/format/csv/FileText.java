@@ -1,0 +1,120 @@
+package shardproof.format.csv;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import com.github.luben.zstd.RecyclingBufferPool;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import com.google.common.io.ByteStreams;
+import com.google.common.io.Closeables;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.jspecify.annotations.Nullable;
+import shardproof.format.FileContent;
+import shardproof.format.FileFault;
+import shardproof.format.FileFormat;
+import shardproof.format.FileFormat.Compression;
+
+/** A file's bytes after decompression, from its first to its last. */
+final class FileText implements AutoCloseable {
+    private static final int LEAST_SLICE_BYTES = 64 << 10;
+
+    /** So many bytes of a fetched file stay in a core's cache. */
+    private static final int FETCHED_SLICE_BYTES = 256 << 10;
+
+    /** Each slice of any other file may be a request. */
+    private static final int MOST_SLICE_BYTES = 4 << 20;
+
+    /** A fault's cause is sought no further in a compressed file. */
+    private static final int MOST_DRAINED_BYTES = 64 << 20;
+
+    private final FileContent file;
+    private final FileFormat.Csv format;
+    private @Nullable InputStream stream;
+    private boolean failed;
+
+    FileText(FileContent file, FileFormat.Csv format) {
+        this.file = file;
+        this.format = format;
+    }
+
+    /** Returns how many bytes it has read, or -1 at the end, by which every checksum has been tested. */
+    int read(byte[] into, int offset, int most) throws FileFault {
+        try {
+            return stream().read(into, offset, most);
+        } catch (IOException e) {
+            if (format.sample()) {
+                return -1;
+            }
+            throw damaged(e);
+        }
+    }
+
+    /** Damage to a compressed file spoils its text before a checksum shows it, and is then the fault to report. */
+    FileFault explain(FileFault fault) {
+        if (failed || format.sample() || format.compression() == Compression.NONE) {
+            return fault;
+        }
+        try {
+            ByteStreams.exhaust(ByteStreams.limit(stream(), MOST_DRAINED_BYTES));
+            return fault;
+        } catch (IOException e) {
+            return damaged(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        Closeables.closeQuietly(stream);
+    }
+
+    private InputStream stream() throws IOException {
+        if (stream == null) {
+            stream = switch (file.size() == 0 ? Compression.NONE : format.compression()) {
+                case NONE -> new Stored();
+                // The JDK's stream passes over whatever follows the last sound member.
+                case GZIP -> GzipCompressorInputStream.builder().setInputStream(new Stored()).setDecompressConcatenated(true).get();
+                case ZSTD -> new ZstdInputStreamNoFinalizer(new Stored(), RecyclingBufferPool.INSTANCE);
+            };
+        }
+        return stream;
+    }
+
+    private FileFault damaged(IOException cause) {
+        failed = true;
+        return FileFault.damaged(
+                "its name says that %s has compressed it, but it is cut off, damaged or not compressed so (%s)",
+                format.compression() == Compression.GZIP ? "gzip" : "zstd",
+                cause instanceof EOFException ? "it ends early" : cause.getMessage());
+    }
+
+    private final class Stored extends InputStream {
+        private MemorySegment slice = MemorySegment.NULL;
+        private long sliceStart;
+        private long position;
+
+        @Override
+        public int read() {
+            byte[] one = new byte[1];
+            return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
+        }
+
+        @Override
+        public int read(byte[] into, int offset, int most) {
+            if (position == file.size()) {
+                return -1;
+            }
+            if (position == sliceStart + slice.byteSize()) {
+                long wanted = Math.clamp(position, LEAST_SLICE_BYTES, file.isWhole() ? FETCHED_SLICE_BYTES : MOST_SLICE_BYTES);
+                slice = file.slice(position, Math.min(wanted, file.size() - position));
+                sliceStart = position;
+            }
+            int length = (int) Math.min(most, sliceStart + slice.byteSize() - position);
+            MemorySegment.copy(slice, JAVA_BYTE, position - sliceStart, into, offset, length);
+            position += length;
+            return length;
+        }
+    }
+}
