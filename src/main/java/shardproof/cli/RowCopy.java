@@ -1,5 +1,6 @@
 package shardproof.cli;
 
+import shardproof.input.RangedContent;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -45,6 +46,7 @@ import shardproof.store.Stores;
  * @param values each column's canonical encoding, in the job's order
  */
 record RowCopy(String side, String file, long row, List<byte[]> values) {
+    private static final long MOST_HELD_BYTES = 256 << 20;
     private static final int MAX_COPIES_PER_FILE = 16;
 
     /**
@@ -110,11 +112,10 @@ record RowCopy(String side, String file, long row, List<byte[]> values) {
                 String side = data.owner() == FileRole.ARCHIVE ? "archive" : "source";
                 int limit = copies.size() + MAX_COPIES_PER_FILE;
                 try (Arena arena = Arena.ofConfined()) {
-                    MemorySegment content = arena.allocate(file.size());
-                    store.read(file, content);
+                    FileContent content = fetch(store, file, arena);
                     // Only the key's rows are converted, since one outside the job's range need not fit its types.
                     var rows = new KeyRows(job, key);
-                    RowSource source = input.open(split, data, () -> FileContent.of(content));
+                    RowSource source = input.open(split, data, () -> content);
                     source.read(reader, ReadOptions.of(job, data.owner()), RowReader.RowGroups.ALL, rows, batch -> {
                         for (int row = 0; row < batch.size(); row++) {
                             List<byte[]> values = rows.values(batch, row);
@@ -169,5 +170,15 @@ record RowCopy(String side, String file, long row, List<byte[]> values) {
             return found.isEmpty();
         });
         return found;
+    }
+
+    /** A file may be larger than the machine's memory. */
+    private static FileContent fetch(Store store, StoredFile file, Arena arena) throws IOException {
+        if (file.size() > MOST_HELD_BYTES) {
+            return new RangedContent(store, file);
+        }
+        MemorySegment content = arena.allocate(file.size());
+        store.read(file, content);
+        return FileContent.of(content);
     }
 }

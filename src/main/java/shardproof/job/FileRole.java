@@ -70,15 +70,15 @@ public sealed interface FileRole {
 
     /**
      * A file that {@code skip} names in a place where rows may not be skipped. It must be read, and is passed over
-     * unless it holds Parquet rows. It is never printed for deletion.
+     * unless it holds rows. It is never printed for deletion.
      */
     record Skipped(int owner) implements FileRole {
         /** What to report if the file does hold rows. */
-        public Refusal refusal(String path) {
+        public Refusal refusal(String path, String finding) {
             return Refusal.at(
                     Code.SKIP_HOLDS_ROWS,
                     path,
-                    "matches skip, but holds Parquet rows, which can be skipped only in the archive and under"
+                    "matches skip, but " + finding + ", which can be skipped only in the archive and under"
                             + " a name that starts with _ or a dot");
         }
     }

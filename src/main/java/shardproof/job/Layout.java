@@ -200,7 +200,13 @@ public final class Layout {
 
     /** Reads the ends of a {@link Skipped} file. Null means that it holds no rows, and is passed over. */
     public @Nullable Refusal examineSkipped(StoredFile file, Store store) throws IOException {
-        return ParquetRows.mayLieIn(file, store) ? new Skipped(ownerOf(file)).refusal(file.path()) : null;
+        int owner = ownerOf(file);
+        if (ParquetRows.mayLieIn(file, store)) {
+            return new Skipped(owner).refusal(file.path(), "holds Parquet rows");
+        }
+        return special(file, owner) == null && CsvRows.mayLieIn(file, store, job, owner)
+                ? new Skipped(owner).refusal(file.path(), "may hold CSV rows")
+                : null;
     }
 
     private FileRole classifyArchive(StoredFile file) {

@@ -1,5 +1,9 @@
 package shardproof.survey;
 
+import shardproof.store.PathRange;
+import shardproof.job.CsvDialect;
+import shardproof.job.Layout;
+import java.util.ArrayList;
 import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.util.List;
@@ -21,6 +25,7 @@ import shardproof.store.Store;
 
 /** Drafts a job whose source is a table, from that table's definition. */
 public final class DatabaseDraft {
+    private static final int LISTED_FILES = 100;
 
     private DatabaseDraft() {}
 
@@ -81,12 +86,25 @@ public final class DatabaseDraft {
             throws IOException {
         Map<String, String> profiles = profile == null ? Map.of() : Map.of(folder, profile);
         var text = new StringBuilder();
-        JobDraft.archive(
-                text,
-                Locations.literal(folder),
-                known != null ? known : Drafter.tableAt(folder, store.withProfiles(profiles), profiles),
-                profile,
-                home);
+        Store own = store.withProfiles(profiles);
+        TableSettings table = known != null ? known : Drafter.tableAt(folder, own, profiles);
+        JobDraft.archive(text, Locations.literal(folder), table, profile, home);
+        CsvDialect csv = table != null ? null : CsvGuess.of(own, firstFiles(folder, own));
+        CsvGuess.write(text, csv, false);
+        if (csv != null) {
+            JobDraft.line(text, "  # units: {NAME: float32}", "for each column of the type real");
+        }
         return text.toString();
+    }
+
+    private static List<SampledListing.Entry> firstFiles(String folder, Store store) throws IOException {
+        List<SampledListing.Entry> files = new ArrayList<>();
+        store.listing().visitWithStorage(folder, PathRange.ALL, (file, storage) -> {
+            if (!Layout.holdsNoRows(file)) {
+                files.add(new SampledListing.Entry(file, storage, 1));
+            }
+            return files.size() < LISTED_FILES;
+        });
+        return files;
     }
 }

@@ -1,5 +1,6 @@
 package shardproof.survey;
 
+import shardproof.job.CsvDialect;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
@@ -50,13 +51,19 @@ public final class Drafter {
      * @param data those that may hold the table's rows
      * @param skip globs for the hidden names of the others
      * @param table null for plain folders
+     * @param csv null for Parquet
      */
     private record Side(
             String top,
             SampledListing listed,
             List<Entry> data,
             List<String> skip,
-            @Nullable TableSettings table) {}
+            @Nullable TableSettings table,
+            @Nullable CsvDialect csv) {
+        Side withFields(Map<String, String> names) {
+            return new Side(top, listed, data, skip, table, CsvGuess.renamed(csv, names));
+        }
+    }
 
     private interface Excerpting {
         Excerpt of(Sample.Item item) throws FileFault;
@@ -84,7 +91,7 @@ public final class Drafter {
         TableSettings settings = known != null ? known : tableAt(archive, drafter.store, profiles);
         if (settings == null) {
             Side folders = drafter.list(archive);
-            return drafter.guess(sourceSide, folders, drafter.read(archive, folders.data(), Excerpt::of));
+            return drafter.guess(sourceSide, folders, drafter.read(folders, folders.data(), Excerpt::of));
         }
         TableSample sample = TableSample.take(
                 new ArchiveTable(settings, TableProjection.whole(archive), drafter.store), drafter.random);
@@ -92,10 +99,11 @@ public final class Drafter {
         if (data.isEmpty()) {
             throw new BadInputException(archive + " is a table without a data file");
         }
+        Side table = new Side(archive, sample.listing(), data, List.of(), settings, null);
         return drafter.guess(
                 sourceSide,
-                new Side(archive, sample.listing(), data, List.of(), settings),
-                drafter.read(archive, data, item -> Excerpt.of(item, sample)));
+                table,
+                drafter.read(table, data, item -> Excerpt.of(item, sample)));
     }
 
     static @Nullable TableSettings tableAt(String top, Store store, Map<String, String> profiles) throws IOException {
@@ -111,10 +119,17 @@ public final class Drafter {
                         .orElse(null);
     }
 
-    private JobDraft guess(Side source, Side archive, List<Excerpt> archiveFiles) throws IOException {
+    private JobDraft guess(Side listedSource, Side listedArchive, List<Excerpt> archived) throws IOException {
+        Side source = listedSource.withFields(CsvGuess.namesFrom(archived, listedSource.csv()));
         Optional<RdsTables> rds = RdsTables.find(source.top(), source.listed(), source.data());
-        List<Entry> table = rds.isPresent() ? chooseTable(rds.get(), archiveFiles) : source.data();
-        List<Excerpt> sourceFiles = read(source.top(), table, Excerpt::of);
+        List<Entry> table = rds.isPresent() ? chooseTable(rds.get(), archived) : source.data();
+        List<Excerpt> sourceFiles = read(source, table, Excerpt::of);
+        Map<String, String> fields = CsvGuess.namesFrom(sourceFiles, listedArchive.csv());
+        Side archive = listedArchive.withFields(fields);
+        List<Excerpt> archiveFiles = archived.stream().map(file -> file.renamed(fields)).toList();
+        if (source.csv() != null) {
+            warnings.add("A CSV file can be cut off without a trace, so the source needs 'rows' or 'database'. Give one of them before plan.");
+        }
         List<String> folders = table.stream()
                 .map(entry -> entry.file().path())
                 .map(path -> rds.map(tables -> tables.folderOf(path)).orElse(Layout.folderOf(path)))
@@ -203,7 +218,7 @@ public final class Drafter {
                 KeyGuess.of(candidates, placing, sourceFiles),
                 sharding,
                 archiveShape.pattern(),
-                archive.table(),
+                new JobDraft.Formats(source.csv(), archive.csv(), archive.table()),
                 new JobDraft.Proposals(
                         differences,
                         ofSource,
@@ -273,7 +288,7 @@ public final class Drafter {
     }
 
     private List<Entry> chooseTable(RdsTables tables, List<Excerpt> archive) throws IOException {
-        List<RdsTables.Choice> ranked = tables.rank(archive, files -> excerpts(files, new ArrayList<>(), Excerpt::of));
+        List<RdsTables.Choice> ranked = tables.rank(archive, files -> excerpts(files, null, new ArrayList<>(), Excerpt::of));
         if (ranked.size() > 1) {
             warnings.add(
                     "Of %d exported tables, %s is most like the archive, and %s next. The other tables' files are reported as belonging to no shard."
@@ -331,7 +346,7 @@ public final class Drafter {
         if (data.isEmpty()) {
             throw new BadInputException(top + " is absent or holds no data file");
         }
-        return new Side(top, listed, data, skip.stream().limit(MAX_SKIP_GLOBS).toList(), null);
+        return new Side(top, listed, data, skip.stream().limit(MAX_SKIP_GLOBS).toList(), null, CsvGuess.of(store, data));
     }
 
     /** In a source, {@code skip} does not excuse that folder. */
@@ -341,14 +356,14 @@ public final class Drafter {
             warnings.add(
                     "The source holds a folder _temporary, so an export never finished. Its shards will be refused.");
         }
-        return new Side(source.top(), source.listed(), source.data(), skip, null);
+        return new Side(source.top(), source.listed(), source.data(), skip, null, source.csv());
     }
 
-    private List<Excerpt> read(String top, List<Entry> data, Excerpting reading) throws IOException {
+    private List<Excerpt> read(Side side, List<Entry> data, Excerpting reading) throws IOException {
         List<String> faults = new ArrayList<>();
-        List<Excerpt> files = excerpts(data, faults, reading);
+        List<Excerpt> files = excerpts(data, side.csv(), faults, reading);
         if (files.isEmpty()) {
-            throw new IOException(top + ": no sampled file could be read; "
+            throw new IOException(side.top() + ": no sampled file could be read; "
                     + (faults.isEmpty()
                             ? "all need restoring, or are over " + (Sample.LONE_FILE_BYTES >> 30) + " GiB"
                             : faults.getFirst()));
@@ -359,14 +374,16 @@ public final class Drafter {
         return files;
     }
 
-    private List<Excerpt> excerpts(List<Entry> data, List<String> faults, Excerpting reading) throws IOException {
+    private List<Excerpt> excerpts(List<Entry> data, @Nullable CsvDialect csv, List<String> faults, Excerpting reading) throws IOException {
         List<Excerpt> files = new ArrayList<>();
         try (Arena arena = Arena.ofShared()) {
-            Sample sample = Sample.draw(store, data, random, arena);
+            Sample sample = Sample.draw(store, data, file -> CsvGuess.formatOf(csv, file), random, arena);
             faults.addAll(sample.faults());
             for (Sample.Item item : sample.items()) {
                 try {
-                    files.add(reading.of(item));
+                    if (csv == null || item.file().size() > 0) {
+                        files.add(reading.of(item));
+                    }
                 } catch (FileFault e) {
                     if (e.code() == Code.TABLE_FORMAT) {
                         throw new BadInputException(item.file().path() + ": " + e.getMessage());

@@ -1,5 +1,6 @@
 package shardproof.survey;
 
+import shardproof.format.csv.CsvReader;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -43,6 +44,11 @@ record Excerpt(String path, Map<String, ColumnSample> columns, int rows) {
         Stream<String> values() {
             return texts.stream().filter(text -> !text.equals(NULL));
         }
+
+        /** Whether it is text only because its file has no types. */
+        boolean isCsv() {
+            return storedAs.equals(CsvReader.STORED_AS);
+        }
     }
 
     private static final class Enough extends RuntimeException {}
@@ -51,7 +57,7 @@ record Excerpt(String path, Map<String, ColumnSample> columns, int rows) {
         Map<String, ColumnSample> samples = new LinkedHashMap<>();
         List<ColumnSample> inOrder = new ArrayList<>();
         Set<String> untyped = new HashSet<>();
-        for (FileDescription.FileColumn column : AnyReader.describe(FileFormat.PARQUET, FileContent.of(item.content()))
+        for (FileDescription.FileColumn column : AnyReader.describe(item.format(), FileContent.of(item.content()))
                 .columns()) {
             Column declared = Objects.requireNonNullElse(column.column(), new Column(column.name(), ColumnType.BYTES));
             var sample = new ColumnSample(declared, column.storedAs(), new ArrayList<>());
@@ -64,7 +70,7 @@ record Excerpt(String path, Map<String, ColumnSample> columns, int rows) {
         }
         var rows = new FileRows(
                 new FileRole.Data(FileRole.NO_SHARD, -1, Map.of()),
-                FileFormat.PARQUET,
+                item.format(),
                 () -> FileContent.of(item.content()));
         return new Excerpt(
                 item.file().path(), samples, fill(inOrder, rows, new ReadOptions(Map.of(), untyped, Set.of(), false)));

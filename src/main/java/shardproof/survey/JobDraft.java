@@ -1,5 +1,6 @@
 package shardproof.survey;
 
+import shardproof.job.CsvDialect;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -28,7 +29,7 @@ public final class JobDraft {
     private final KeyGuess key;
     private final Sharding sharding;
     private final String archivePattern;
-    private final @Nullable TableSettings table;
+    private final Formats formats;
     private final Proposals proposals;
     private final List<String> warnings;
 
@@ -41,19 +42,22 @@ public final class JobDraft {
             List<String> archiveSkip,
             StoreAdvice stores) {}
 
+    /** Each is null for plain folders of Parquet files. */
+    record Formats(@Nullable CsvDialect source, @Nullable CsvDialect archive, @Nullable TableSettings table) {}
+
     JobDraft(
             List<TypeGuess> columns,
             KeyGuess key,
             Sharding sharding,
             String archivePattern,
-            @Nullable TableSettings table,
+            Formats formats,
             Proposals proposals,
             List<String> warnings) {
         this.columns = columns;
         this.key = key;
         this.sharding = sharding;
         this.archivePattern = archivePattern;
-        this.table = table;
+        this.formats = formats;
         this.proposals = proposals;
         this.warnings = List.copyOf(warnings);
     }
@@ -121,6 +125,7 @@ public final class JobDraft {
             line(text, "    " + ShardSet.format(exported) + ":", "");
             line(text, "      path: " + path(sourcePattern, home), "");
         }
+        CsvGuess.write(text, formats.source(), true);
         setting(text, "profile", sourceProfile);
         propose(text, proposals.source());
         propose(text, "  ", "skip", proposals.sourceSkip(), "hidden names; none may hold rows");
@@ -132,7 +137,8 @@ public final class JobDraft {
                 "assume",
                 words(proposals.stores().source()),
                 "without rows, once you know that this store hides no file");
-        archive(text, archivePattern, table, archiveProfile, home);
+        archive(text, archivePattern, formats.table(), archiveProfile, home);
+        CsvGuess.write(text, formats.archive(), true);
         propose(text, proposals.archive());
         propose(text, "  ", "uncompared", differences.uncompared(), "columns that the source lacks");
         propose(text, "  ", "skip", proposals.archiveSkip(), "names that query engines pass over");

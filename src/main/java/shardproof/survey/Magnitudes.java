@@ -42,7 +42,7 @@ final class Magnitudes {
     /** Whether the unit makes each of the sample's values one of this type. */
     static boolean fits(Column type, Unit unit, ColumnSample sample) {
         return sample.values()
-                .map(text -> inUnit(unit, sample.declared().type(), text))
+                .map(text -> inUnit(unit, storedType(sample, text), text))
                 .allMatch(number -> number != null
                         && (type.type() != TIME || (number.signum() >= 0 && number.compareTo(SECONDS_PER_DAY) <= 0))
                         && (type.type() != BOOL || number.compareTo(BigDecimal.ONE) <= 0));
@@ -52,11 +52,15 @@ final class Magnitudes {
     static double distance(Unit unit, List<ColumnSample> samples, NavigableSet<BigDecimal> others) {
         return samples.stream()
                 .flatMap(sample -> sample.values()
-                        .map(text -> inUnit(unit, sample.declared().type(), text)))
+                        .map(text -> inUnit(unit, storedType(sample, text), text)))
                 .filter(Objects::nonNull)
                 .mapToDouble(
                         number -> Math.min(ratio(number, others.floor(number)), ratio(number, others.ceiling(number))))
                 .sum();
+    }
+
+    private static ColumnType storedType(ColumnSample sample, String text) {
+        return sample.isCsv() && text.matches("-?[0-9]{1,19}") ? INT : sample.declared().type();
     }
 
     private static double ratio(BigDecimal own, @Nullable BigDecimal other) {

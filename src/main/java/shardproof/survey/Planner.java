@@ -1,5 +1,6 @@
 package shardproof.survey;
 
+import shardproof.input.folder.FolderInput;
 import com.google.common.base.Joiner;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
@@ -89,6 +90,9 @@ public final class Planner {
         Plan.Side source = planner.withTables(planner.source(shards), shards, file.map());
         Plan.Side archive = planner.archive();
         planner.judgeStores(shards);
+        if (shards.stream().map(file.job().sources()::get).anyMatch(own -> own.settings().csv() != null && own.database() == null)) {
+            planner.notes.add(CsvGuess.NULL_NOTE);
+        }
         return new Plan(source, archive, planner.problems.all(), List.copyOf(planner.notes), planner.sourceFallsShort);
     }
 
@@ -288,7 +292,7 @@ public final class Planner {
                 .mapToDouble(entry -> entry.weight() * entry.file().size())
                 .sum();
         try (Arena arena = Arena.ofShared()) {
-            Sample sample = Sample.draw(store, data, random, arena);
+            Sample sample = Sample.draw(store, data, file -> FolderInput.formatOf(layout, file), random, arena);
             sample.faults().forEach(fault -> problems.add(Code.FILE_UNREADABLE, fault));
             List<SampledListing.Entry> cold = data.stream()
                     .filter(entry -> entry.storage().needsRestore())
@@ -453,7 +457,7 @@ public final class Planner {
         double bytes = 0;
         double total = 0;
         for (Outcome outcome : outcomes) {
-            bytes += outcome.item().weight() * outcome.item().file().size();
+            bytes += outcome.item().weight() * outcome.item().content().byteSize();
             total += outcome.item().weight() * measure.applyAsLong(outcome);
         }
         return bytes == 0 ? 0 : total / bytes;

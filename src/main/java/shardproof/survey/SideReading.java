@@ -1,5 +1,6 @@
 package shardproof.survey;
 
+import shardproof.format.csv.CsvReader;
 import static shardproof.row.ColumnType.BOOL;
 import static shardproof.row.ColumnType.BYTES;
 import static shardproof.row.ColumnType.FLOAT;
@@ -30,6 +31,8 @@ record SideReading(@Nullable Unit unit, @Nullable String nullText) {
     private static final Predicate<String> ZERO_DATE =
             Pattern.compile("0000-00-00( 00:00:00(\\.0+)?)?").asMatchPredicate();
 
+    private static final Pattern SINGLE = Pattern.compile("\\bFLOAT\\b");
+
     /** Null if the samples contradict the type under every setting. The unit is the one that best fits the other side. */
     static @Nullable SideReading of(Column type, List<ColumnSample> own, List<ColumnSample> otherSide) {
         String zero = zeroDate(own);
@@ -38,7 +41,10 @@ record SideReading(@Nullable Unit unit, @Nullable String nullText) {
         List<ColumnSample> unread =
                 own.stream().filter(sample -> !reads(type, sample, nullText)).toList();
         if (unread.isEmpty()) {
-            return new SideReading(null, nullText);
+            boolean single = own.stream().anyMatch(ColumnSample::isCsv)
+                    && type.innermost().type() == FLOAT
+                    && otherSide.stream().anyMatch(sample -> SINGLE.matcher(sample.storedAs()).find());
+            return new SideReading(single ? Unit.FLOAT32 : null, nullText);
         }
         TreeSet<BigDecimal> others = otherSide.stream()
                 .flatMap(sample -> Magnitudes.plain(type, sample))
@@ -75,6 +81,9 @@ record SideReading(@Nullable Unit unit, @Nullable String nullText) {
                 sample.values().filter(text -> !text.equals(nullText)).collect(Collectors.toSet());
         if (values.isEmpty() || sample.declared().type() == type.type()) {
             return true;
+        }
+        if (sample.isCsv()) {
+            return values.stream().allMatch(text -> text.equals(Excerpt.LONG_VALUE) ? TextValues.mayBeLong(type) : CsvReader.reads(type, text));
         }
         return switch (sample.declared().type()) {
             case STRING, JSON -> type.type() != FLOAT && TextValues.readAs(type, values);

@@ -47,13 +47,16 @@ final class TextValues {
         }
     }
 
-    static boolean readAs(Column type, Set<String> texts) {
-        boolean mayBeLong = switch (type.type()) {
+    static boolean mayBeLong(Column type) {
+        return switch (type.type()) {
             case JSON, JSONB, LIST, STRING, BYTES -> true;
             default -> false;
         };
+    }
+
+    static boolean readAs(Column type, Set<String> texts) {
         return texts.stream()
-                .allMatch(text -> text.equals(Excerpt.LONG_VALUE) ? mayBeLong : canonical(type, text) != null);
+                .allMatch(text -> text.equals(Excerpt.LONG_VALUE) ? mayBeLong(type) : canonical(type, text) != null);
     }
 
     /**

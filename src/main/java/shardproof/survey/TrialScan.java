@@ -65,7 +65,7 @@ final class TrialScan {
                 rule,
                 item -> new FileRows(
                         (FileRole.Data) layout.classify(item.file()),
-                        FolderInput.formatOf(layout, item.file()),
+                        item.format(),
                         () -> FileContent.of(item.content())));
     }
 
@@ -171,7 +171,7 @@ final class TrialScan {
                 throw new FileFault(Code.READ_BACK, "has an empty name in its path, which query engines cannot open");
             }
             List<FileColumn> columns = AnyReader.describe(
-                            FolderInput.formatOf(layout, item.file()), FileContent.of(item.content()))
+                            item.format(), FileContent.of(item.content()))
                     .columns();
             return new Outcome(
                     item,

@@ -166,6 +166,10 @@ record TypeGuess(
         if (reported != null && TextValues.readAs(scalar(reported), texts)) {
             return scalar(reported);
         }
+        Optional<Column> ofCsv = source.stream().allMatch(ColumnSample::isCsv) ? typeOfCsv(source, archive) : Optional.empty();
+        if (ofCsv.isPresent()) {
+            return ofCsv.get();
+        }
         int scale = scale(archive);
         // Numbers that are text on both sides stay text: they are more likely codes than amounts. The reader takes no
         // text column as a float.
@@ -177,6 +181,14 @@ record TypeGuess(
                         TextValues.surviveRoundTrip(type, scale, texts) && TextValues.readAs(type, archivedTexts))
                 .findFirst()
                 .orElse(own);
+    }
+
+    /** CSV has no types, so the archive's is the best guess. Where that is text too, only an int loses nothing. */
+    private static Optional<Column> typeOfCsv(List<ColumnSample> source, List<ColumnSample> archive) {
+        return declared(archive)
+                .filter(column -> column.type() != STRING)
+                .or(() -> Optional.of(scalar(INT)).filter(_ -> !filled(source).isEmpty()))
+                .filter(type -> SideReading.of(type, source, archive) != null && SideReading.of(type, archive, source) != null);
     }
 
     /** Where files disagree, a declared type wins over text, text over bytes, and a decimal over an int. */

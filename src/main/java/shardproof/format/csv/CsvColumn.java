@@ -148,7 +148,7 @@ final class CsvColumn {
         }
     }
 
-    private void putField(byte[] text, int from, int to, ValueWriter out) {
+    void putField(byte[] text, int from, int to, ValueWriter out) {
         if (column.type() == ColumnType.LIST) {
             ArrayText.parse(column, text, from, to, this::putElement, out);
         } else if (column.type() == ColumnType.BYTES) {

@@ -1,5 +1,8 @@
 package shardproof.format.csv;
 
+import shardproof.row.InvalidValueException;
+import shardproof.row.Encoder;
+import shardproof.job.SideSettings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -59,6 +62,17 @@ public final class CsvReader implements RowReader {
                             .map(name -> new FileDescription.FileColumn(name, new Column(name, ColumnType.STRING), STORED_AS))
                             .toList(),
                     -1);
+        }
+    }
+
+    /** Whether a field with this text is a value of the column's type, without a unit. */
+    public static boolean reads(Column column, String field) {
+        byte[] text = field.getBytes(UTF_8);
+        try {
+            new CsvColumn(column, 0, "", SideSettings.NONE, CsvDialect.DEFAULT).putField(text, 0, text.length, new Encoder());
+            return true;
+        } catch (InvalidValueException e) {
+            return false;
         }
     }
 
@@ -175,7 +189,8 @@ public final class CsvReader implements RowReader {
 
     /** A first record that lacks half of the job's names may be a row, whose values no reason may quote. */
     private FileFault ofHeader(FileFault fault, List<String> names, ReadOptions options, PathValues path, CsvDialect dialect) {
-        List<String> expected = Column.names(columns).stream().filter(name -> !path.bound().containsKey(name)).toList();
+        List<String> expected = columns.stream().filter(column -> column.defaultValue() == null).map(Column::name)
+ .filter(name -> !path.bound().containsKey(name) && !options.optional().contains(name)).toList();
         List<String> lacking = expected.stream()
                 .filter(name -> Collections.disjoint(options.side().namesInFiles(name), names))
                 .toList();

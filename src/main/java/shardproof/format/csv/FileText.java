@@ -40,16 +40,19 @@ final class FileText implements AutoCloseable {
         this.format = format;
     }
 
-    /** Returns how many bytes it has read, or -1 at the end, by which every checksum has been tested. */
+    /** Returns how many bytes it has read. They are fewer than asked only at the end, by which every checksum has been tested. */
     int read(byte[] into, int offset, int most) throws FileFault {
+        int done = 0;
         try {
-            return stream().read(into, offset, most);
-        } catch (IOException e) {
-            if (format.sample()) {
-                return -1;
+            for (int read = 0; read >= 0 && done < most; done += Math.max(0, read)) {
+                read = stream().read(into, offset + done, most - done);
             }
-            throw damaged(e);
+        } catch (IOException e) {
+            if (!format.sample()) {
+                throw damaged(e);
+            }
         }
+        return done;
     }
 
     /** Damage to a compressed file spoils its text before a checksum shows it, and is then the fault to report. */

@@ -42,7 +42,7 @@ final class RecordBuffer {
     private final long[] lines = new long[RowReader.BATCH_ROWS];
     private byte[] data = usual;
     private CsvDialect dialect = CsvDialect.DEFAULT;
-    private Source source = (_, _, _) -> -1;
+    private Source source = (_, _, _) -> 0;
     private boolean mayBeCut;
     private boolean ended;
 
@@ -85,7 +85,7 @@ final class RecordBuffer {
 
     void close() {
         data = usual;
-        source = (_, _, _) -> -1;
+        source = (_, _, _) -> 0;
     }
 
     /** Takes the next batch, and returns whether there is one. A header comes alone, and sets the width of all records. */
@@ -147,12 +147,8 @@ final class RecordBuffer {
         }
         System.arraycopy(data, position, data, 0, kept);
         position = 0;
-        limit = kept;
-        while (limit < room && !ended) {
-            int read = source.read(data, limit, room - limit);
-            ended = read < 0;
-            limit += Math.max(0, read);
-        }
+        limit = kept + source.read(data, kept, room - kept);
+        ended = limit < room;
     }
 
     /** Makes a batch of the whole records from {@link #position} on, as many as it has room for. */

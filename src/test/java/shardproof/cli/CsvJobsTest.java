@@ -1,0 +1,185 @@
+package shardproof.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import shardproof.common.Json;
+import shardproof.format.csv.CsvFiles;
+import tools.jackson.databind.JsonNode;
+
+class CsvJobsTest {
+    private static final String SOURCE = "path: src/, format: csv, rows: 2";
+    private static final String ARCHIVE = "path: arc/, format: csv";
+
+    @TempDir
+    Path root;
+
+    private SqlSite site;
+
+    @BeforeEach
+    void writeBothSides() throws IOException {
+        site = new SqlSite(root);
+        write("src/a.csv", "id,a,b\n1,x,\n2,\"\",y\n");
+        write("arc/a.csv.gz", "b,a,id\r\ny,\"\",2\r\n,\"x\",1\r\n");
+    }
+
+    @Test
+    void theCertificateStatesTheDialect() throws IOException {
+        site.describe("a: string, b: string", SOURCE, ARCHIVE, "");
+        assertThat(site.outcome()).isEqualTo("VERIFIED");
+
+        String payload = site.run("certificate", site.job(), "--shard", 0).expect(0).json().path("payload").asString();
+        JsonNode archive = Json.MAPPER.readTree(Base64.getDecoder().decode(payload)).at("/predicate/archive");
+        assertThat(archive.path("format").asString()).isEqualTo("csv");
+        assertThat(archive.path("csv")).isEqualTo(Json.MAPPER.readTree("{\"delimiter\":\",\",\"header\":true,\"nullText\":\"\"}"));
+        assertThat(Result.run("plan", site.job()).expect(0).out()).contains("psql --csv");
+    }
+
+    @Test
+    void anEmptyTextIsNotNullAndItsKeyIsFound() throws IOException {
+        site.describe("a: string, b: string", SOURCE, ARCHIVE, "");
+        write("arc/a.csv.gz", "id,a,b\n1,x,\n2,,y\n");
+
+        assertThat(site.verify().path("offenders").toString()).contains("altered", "\"id\":\"2\"").doesNotContain("\"1\"");
+        assertThat(site.run("explain", site.job(), "id=2").out()).contains("a.csv.gz");
+        site.run("offenders", site.job(), "--all", "--out", root.resolve("keys"));
+        assertThat(Site.dataFiles(root.resolve("keys"))).hasSize(1);
+    }
+
+    @Test
+    void theCountsShowACutBetweenTwoRecordsOnBothSides() throws IOException {
+        site.describe("a: string, b: string", SOURCE, ARCHIVE, "");
+        write("src/a.csv", "id,a,b\n1,x,\n");
+        write("arc/a.csv.gz", "id,a,b\n1,x,\n");
+
+        assertThat(site.outcome()).isEqualTo("row-count");
+    }
+
+    @Test
+    void aFaultNamesTheFileAndTheLine() throws IOException {
+        site.describe("a: string, b: string", SOURCE, ARCHIVE, "");
+        write("src/a.csv", "id,a,b\n1,\"x\n\",\n,,\n");
+
+        assertThat(site.verify().path("reason").asString()).contains("src/a.csv", "line 4: the key column 'id' holds a NULL");
+    }
+
+    @Test
+    void withoutAHeaderANewOrderOfColumnsHasTheFilesReadAgain() throws IOException {
+        write("src/a.csv", "1,x,\n2,\"\",y\n");
+        site.describe("a: string, b: string", SOURCE + ", csv: {header: false}", ARCHIVE, "");
+        assertThat(site.outcome()).isEqualTo("VERIFIED");
+
+        site.describe("b: string, a: string", SOURCE + ", csv: {header: false}", ARCHIVE, "");
+        assertThat(site.outcome()).isEqualTo("MISMATCH");
+
+        site.describe("b: string, a: string", SOURCE + ", csv: {header: false, fields: [id, a, b]}", ARCHIVE, "");
+        assertThat(site.outcome()).isEqualTo("VERIFIED");
+    }
+
+    @Test
+    void wavesHaveTheirOwnFormatsAndPathsSupplyColumns() throws Exception {
+        write("first/kind=x/a.csv", "1,1700000000000\n");
+        site.write("second/a.parquet", "SELECT 1 AS id, 'y' AS kind, epoch_ms(0) AS made");
+        write("all/db=0/a.csv", "1,x,2023-11-14 22:13:20+00\n");
+        write("all/db=1/a.csv.zst", "1,y,1970-01-01T00:00:00Z\n");
+        Files.writeString(site.job(), """
+                name: j
+                columns: {db: int, id: int, kind: string, made: timestamp}
+                key: [db, id]
+                shards: {count: 2, column: db, rule: origin}
+                source:
+                  format: csv
+                  csv: {header: false}
+                  shards: {0: {path: first/, rows: 1, units: {made: millis}}, 1: {path: second/, format: parquet}}
+                archive: {path: 'all/db={db}/', format: csv, csv: {header: false}}
+                """);
+
+        site.run("verify", site.job()).expect(0);
+    }
+
+    @Test
+    void aFolderThatContradictsItsRowsIsRefused() throws IOException {
+        site.describe("a: string, b: string", SOURCE, ARCHIVE, "");
+        Files.move(root.resolve("arc/a.csv.gz"), Files.createDirectory(root.resolve("arc/a=x")).resolve("a.csv.gz"));
+
+        assertThat(site.outcome()).isEqualTo("read-back");
+    }
+
+    @Test
+    void skipHidesNotesButNoRows() throws IOException {
+        site.describe("a: string, b: string", SOURCE, ARCHIVE + ", skip: ['*.txt', '*.json']", "");
+        write("arc/notes.txt", "Exported on Monday, by hand.\n");
+        write("arc/manifest.json", "{\"a\": 1, \"b\": 2, \"c\": 3}\n");
+        assertThat(site.outcome()).isEqualTo("VERIFIED");
+
+        write("arc/second.txt", "1,x,\n");
+        assertThat(site.outcome()).isEqualTo("skip-holds-rows");
+    }
+
+    @Test
+    void aReleasedFileIsNoArchiveUnderOtherNames() throws IOException {
+        write("src/a.csv", "1,x,\n2,\"\",y\n");
+        site.describe("a: string, b: string", SOURCE + ", csv: {header: false}", ARCHIVE, "");
+        site.run("verify", site.job(), "--release", "--shards", 0).expect(0);
+        write("other/a.csv", "k,c,d\n1,x,\n2,\"\",y\n");
+        Files.writeString(site.job(), """
+                name: other
+                columns: {k: int, c: string, d: string}
+                key: [k]
+                source: {path: other/, format: csv, rows: 2}
+                archive: {path: src/, format: csv, csv: {header: false}}
+                """);
+
+        Result refused = site.run("verify", site.job(), "--release", "--shards", 0);
+        assertThat(refused.out() + refused.err()).contains("cannot count as an archive file");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            format: csv | needs 'rows'
+            rows: 2, csv: {header: true} | needs 'format: csv'
+            rows: 2, format: jsonl | 'jsonl' is not read
+            rows: 2, format: csv, csv: {delimiter: '\\t'} | in double quotes
+            rows: 2, format: csv, csv: {nullText: 'a,b'} | no delimiter
+            rows: 2, format: csv, csv: {escape: x} | unknown key 'escape'
+            rows: 2, format: csv, csv: {fields: [id]} | either a header
+            """)
+    void aWrongSettingExitsWithTwo(String settings, String cause) throws IOException {
+        site.describe("a: string, b: string", "path: src/, " + settings, ARCHIVE, "");
+
+        assertThat(site.run("verify", site.job()).expect(2).err()).contains(cause);
+    }
+
+    @Test
+    void initProposesTheDialectTheTypesAndTheUnit() throws Exception {
+        write("src/a.csv", "1\t0.1\t\\x00\tt\t2024-01-01 01:00:00+01\n2\t\\N\t\\x\tf\t2024-06-01 02:00:00+02\n");
+        Files.delete(root.resolve("arc/a.csv.gz"));
+        site.write("arc/a.parquet", """
+                FROM (VALUES (1, 0.1::FLOAT, '\\x00'::BLOB, true, TIMESTAMP '2024-01-01'), (2, NULL, ''::BLOB, false, TIMESTAMP '2024-06-01'))
+                AS t(id, score, blob, flag, made)""");
+        site.init().expect(0);
+
+        String draft = Files.readString(site.job());
+        assertThat(draft).contains("delimiter: \"\\t\"", "header: false", "# nullText: '\\N'", "# units: {score: float32}");
+        Files.writeString(site.job(), draft.replaceAll(".*\n  # (.*proposed in place)", "  $1")
+                .replaceAll("# (.*# proposed:)", "$1")
+                .replace("# rows: counts.csv", "rows: 2"));
+        Result.run("plan", site.job()).expect(0);
+        assertThat(site.outcome()).isEqualTo("VERIFIED");
+    }
+
+    private void write(String path, String text) throws IOException {
+        byte[] bytes = text.getBytes(UTF_8);
+        Files.createDirectories(root.resolve(path).getParent());
+        Files.write(root.resolve(path), path.endsWith(".gz") ? CsvFiles.gzip(bytes) : path.endsWith(".zst") ? CsvFiles.zstd(bytes) : bytes);
+    }
+}
