@@ -1,6 +1,5 @@
 package shardproof.cli;
 
-import shardproof.input.RangedContent;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -24,6 +23,7 @@ import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;
 import shardproof.format.any.AnyReader;
 import shardproof.input.Input;
+import shardproof.input.RangedContent;
 import shardproof.input.RowSource;
 import shardproof.input.Split;
 import shardproof.input.archive.ArchiveTable;

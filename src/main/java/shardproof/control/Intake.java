@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import shardproof.job.CsvDialect;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.Base64;
@@ -22,6 +21,7 @@ import shardproof.control.runtime.Appender;
 import shardproof.control.runtime.Environment;
 import shardproof.control.service.HeapBudget;
 import shardproof.control.tasks.Session;
+import shardproof.job.CsvDialect;
 import shardproof.job.Job;
 import shardproof.job.Layout;
 import shardproof.ledger.Command;

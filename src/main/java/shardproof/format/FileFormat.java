@@ -12,6 +12,8 @@ public sealed interface FileFormat {
     record Parquet() implements FileFormat {}
 
     /**
+     * A file of CSV.
+     *
      * @param dialect with this file's own fields, if it has no header
      * @param sample whether the content is only the start of the file, so that a cut at its end is no fault
      */
@@ -38,8 +40,12 @@ public sealed interface FileFormat {
             return PARQUET;
         }
         List<String> stored = csv.fields().stream()
-                .filter(field -> supplied.stream().noneMatch(column -> side.namesInFiles(column).contains(field)))
+                .filter(field -> supplied.stream()
+                        .noneMatch(column -> side.namesInFiles(column).contains(field)))
                 .toList();
-        return new Csv(stored.isEmpty() ? csv : new CsvDialect(csv.delimiter(), false, csv.nullText(), stored), Compression.of(path), false);
+        return new Csv(
+                stored.isEmpty() ? csv : new CsvDialect(csv.delimiter(), false, csv.nullText(), stored),
+                Compression.of(path),
+                false);
     }
 }

@@ -1,19 +1,20 @@
 package shardproof.format;
 
-import shardproof.common.Code;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
 
 /**
  * The heap that all readers of a process share. A reader waits for room before it starts a row group, in order of
  * arrival. If readers then outgrow the budget, one of them at a time may exceed it, so that some reader always finishes.
  */
 public final class MemoryBudget {
-    public static final MemoryBudget PROCESS = new MemoryBudget(Runtime.getRuntime().maxMemory());
+    public static final MemoryBudget PROCESS =
+            new MemoryBudget(Runtime.getRuntime().maxMemory());
 
     public final long heapBytes;
 

@@ -1,16 +1,17 @@
 package shardproof.format;
 
-import shardproof.row.Encoding;
-import shardproof.row.ColumnVector;
-import shardproof.row.Column;
-import shardproof.job.FolderText;
-import shardproof.common.Code;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Booleans;
 import java.util.Arrays;
-import static java.util.Objects.requireNonNull;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.job.FolderText;
+import shardproof.row.Column;
+import shardproof.row.ColumnVector;
+import shardproof.row.Encoding;
 
 /**
  * The values that a file's path gives to columns of the job, each by the job's name and in its canonical encoding.

@@ -15,7 +15,9 @@ public enum Signature {
     ARROW("an Arrow file", "ARROW1"),
     GZIP("text that gzip has compressed", "\\x1f\\x8b"),
     ZSTD("text that zstd has compressed", "\\x28\\xb5\\x2f\\xfd|[\\x50-\\x5f]\\x2a\\x4d\\x18"),
-    OTHER_CODEC("a file that bzip2, xz, LZ4 or Snappy has compressed", "BZh.1AY|\\xfd7zXZ|\\x04\\x22\\x4d\\x18|\\xff\\x06\\x00\\x00sNaPpY"),
+    OTHER_CODEC(
+            "a file that bzip2, xz, LZ4 or Snappy has compressed",
+            "BZh.1AY|\\xfd7zXZ|\\x04\\x22\\x4d\\x18|\\xff\\x06\\x00\\x00sNaPpY"),
     ZIP("a ZIP file or an Excel workbook", "PK\\x03\\x04"),
     BINARY_COPY("the binary format of COPY", "PGCOPY\n"),
     UTF_16("text in UTF-16", "\\xff\\xfe|\\xfe\\xff|([^\\x00]\\x00){4}|(\\x00[^\\x00]){4}"),
@@ -33,7 +35,8 @@ public enum Signature {
     }
 
     public static Optional<Signature> of(FileContent file) {
-        String head = new String(file.slice(0, Math.min(file.size(), HEAD_BYTES)).toArray(JAVA_BYTE), ISO_8859_1);
+        String head =
+                new String(file.slice(0, Math.min(file.size(), HEAD_BYTES)).toArray(JAVA_BYTE), ISO_8859_1);
         return Stream.of(values())
                 .filter(each -> each.start.matcher(head).lookingAt())
                 .findFirst();

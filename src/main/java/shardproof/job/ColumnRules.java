@@ -1,6 +1,5 @@
 package shardproof.job;
 
-import shardproof.row.ColumnType;
 import static java.util.stream.Collectors.joining;
 import static shardproof.job.JobRules.require;
 import static shardproof.job.JobRules.typeOf;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.row.Column;
+import shardproof.row.ColumnType;
 
 /** What makes the settings for single columns valid. */
 final class ColumnRules {

@@ -39,7 +39,8 @@ final class CsvRows {
         CharMatcher delimiter = CharMatcher.anyOf(csv.delimiter());
         List<String> records = QUOTED.matcher(head).replaceAll("q").lines().toList();
         // The start may end within the first row, be it after a header or in a quoted field.
-        boolean shownInPart = file.size() > HEAD_BYTES && (records.size() <= 2 || CharMatcher.is('"').countIn(head) % 2 == 1);
+        boolean shownInPart = file.size() > HEAD_BYTES
+                && (records.size() <= 2 || CharMatcher.is('"').countIn(head) % 2 == 1);
         return shownInPart || records.stream().anyMatch(line -> delimiter.countIn(line) + 1 >= leastFields);
     }
 
@@ -48,6 +49,7 @@ final class CsvRows {
             return PathPattern.archive(job).columns().contains(column);
         }
         return (ShardScheme.originOf(job, owner) != null && column.equals(job.shardColumn()))
-                || job.settingsOf(owner).namesInFiles(column).stream().anyMatch(name -> file.path().contains("/" + name + "="));
+                || job.settingsOf(owner).namesInFiles(column).stream()
+                        .anyMatch(name -> file.path().contains("/" + name + "="));
     }
 }

@@ -21,7 +21,10 @@ final class CsvSection {
      * @param supplied the columns that the path or the shard rule gives to every file
      */
     static SideSettings read(
-            SideSettings side, Function<String, Optional<Setting>> section, List<Column> columns, Set<String> supplied) {
+            SideSettings side,
+            Function<String, Optional<Setting>> section,
+            List<Column> columns,
+            Set<String> supplied) {
         Optional<Setting> given = section.apply("csv");
         Optional<Setting> format = section.apply("format");
         if (format.filter(word -> word.word().equals("csv")).isEmpty()) {

@@ -1,7 +1,7 @@
 package shardproof.job;
 
-import com.google.common.collect.Iterables;
 import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -105,6 +105,6 @@ public record FileReading(@Nullable String path, SideSettings settings) {
                         settings.table(),
                         null,
                         settings.notReadBy(),
- settings.csv()));
+                        settings.csv()));
     }
 }

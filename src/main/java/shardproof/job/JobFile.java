@@ -48,14 +48,7 @@ public record JobFile(Job job, byte @Nullable [] map) {
         List<Job.Source> sources = SourceSection.read(root.get("source"), shards, columns, key);
         Setting archive = root.get("archive")
                 .withKeys(SideSection.keysWith(
-                        "path",
-                        "live",
-                        "unmapped",
-                        "keptUntil",
-                        "catalog",
-                        "signAs",
-                        "timeZone",
-                        "notReadBy"));
+                        "path", "live", "unmapped", "keptUntil", "catalog", "signAs", "timeZone", "notReadBy"));
         String archivePath = pattern(archive.get("path"));
         archive.get("path").check(() -> JobRules.checkArchive(archivePath, columns, sources));
         int offenderCap = root.find("offenderCap")
@@ -74,7 +67,13 @@ public record JobFile(Job job, byte @Nullable [] map) {
         boolean live = archive.find("live").map(Setting::flag).orElse(false);
         LocalDate keptUntil = archive.find("keptUntil").map(JobFile::keptUntil).orElse(null);
         SideSettings archiveSettings = SideSection.withNotReadBy(
-                        CsvSection.read(SideSection.read(archive::find, columns, key, true), archive::find, columns, PathPattern.archive(archivePath, columns).columns()).withTable(SideSection.table(archive)),
+                        CsvSection.read(
+                                        SideSection.read(archive::find, columns, key, true),
+                                        archive::find,
+                                        columns,
+                                        PathPattern.archive(archivePath, columns)
+                                                .columns())
+                                .withTable(SideSection.table(archive)),
                         archive)
                 .withUnmapped(archive.find("unmapped")
                         .map(given -> SideSection.unmapped(given, live))

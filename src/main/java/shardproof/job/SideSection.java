@@ -18,7 +18,17 @@ final class SideSection {
     static String[] keysWith(String... own) {
         return Stream.concat(
                         Stream.of(own),
-                        Stream.of("profile", "names", "uncompared", "units", "nulls", "skip", "at", "assume", "format", "csv"))
+                        Stream.of(
+                                "profile",
+                                "names",
+                                "uncompared",
+                                "units",
+                                "nulls",
+                                "skip",
+                                "at",
+                                "assume",
+                                "format",
+                                "csv"))
                 .toArray(String[]::new);
     }
 
@@ -40,7 +50,10 @@ final class SideSection {
                 uncomparedNames,
                 names,
                 columns,
-                archive && section.apply("format").filter(format -> !CsvSection.namesFiles(format)).isPresent())));
+                archive
+                        && section.apply("format")
+                                .filter(format -> !CsvSection.namesFiles(format))
+                                .isPresent())));
 
         Map<String, Unit> units = new HashMap<>();
         for (Setting entry : section.apply("units").map(Setting::entries).orElse(List.of())) {
@@ -74,8 +87,9 @@ final class SideSection {
     static @Nullable TableSettings table(Setting archive) {
         String catalog = archive.find("catalog").map(Setting::text).orElse(null);
         String signAs = archive.find("signAs").map(Setting::text).orElse(null);
-        if (archive.find("format").map(CsvSection::namesFiles).orElse(true) && Stream.of("catalog", "signAs", "timeZone")
-                .allMatch(key -> archive.find(key).isEmpty())) {
+        if (archive.find("format").map(CsvSection::namesFiles).orElse(true)
+                && Stream.of("catalog", "signAs", "timeZone")
+                        .allMatch(key -> archive.find(key).isEmpty())) {
             return null;
         }
         String word = archive.get("format").text();

@@ -48,7 +48,7 @@ public record SideSettings(
         @Nullable TableSettings table,
         @Nullable Unmapped unmapped,
         @JsonInclude(NON_EMPTY) List<QueryEngine> notReadBy,
- @Nullable CsvDialect csv) {
+        @Nullable CsvDialect csv) {
     /** What becomes of an archive row whose value the shard map lacks, if it is not to refuse the job. */
     public enum Unmapped {
         @JsonProperty("ignore")
@@ -84,7 +84,8 @@ public record SideSettings(
                 Map.of(),
                 null,
                 null,
-                List.of(), null);
+                List.of(),
+                null);
     }
 
     public SideSettings withAt(List<String> other) {
@@ -93,19 +94,23 @@ public record SideSettings(
     }
 
     public SideSettings withAssume(List<Assumption> other) {
-        return new SideSettings(profile, names, uncompared, skip, at, other, units, nulls, table, unmapped, notReadBy, csv);
+        return new SideSettings(
+                profile, names, uncompared, skip, at, other, units, nulls, table, unmapped, notReadBy, csv);
     }
 
     public SideSettings withTable(@Nullable TableSettings other) {
-        return new SideSettings(profile, names, uncompared, skip, at, assume, units, nulls, other, unmapped, notReadBy, csv);
+        return new SideSettings(
+                profile, names, uncompared, skip, at, assume, units, nulls, other, unmapped, notReadBy, csv);
     }
 
     public SideSettings withCsv(@Nullable CsvDialect other) {
-        return new SideSettings(profile, names, uncompared, skip, at, assume, units, nulls, table, unmapped, notReadBy, other);
+        return new SideSettings(
+                profile, names, uncompared, skip, at, assume, units, nulls, table, unmapped, notReadBy, other);
     }
 
     public SideSettings withNotReadBy(List<QueryEngine> other) {
-        return new SideSettings(profile, names, uncompared, skip, at, assume, units, nulls, table, unmapped, other, csv);
+        return new SideSettings(
+                profile, names, uncompared, skip, at, assume, units, nulls, table, unmapped, other, csv);
     }
 
     /** Those of some engines that must get the source's rows from the archive. */
@@ -125,14 +130,26 @@ public record SideSettings(
     }
 
     public SideSettings withUnmapped(@Nullable Unmapped other) {
-        return new SideSettings(profile, names, uncompared, skip, at, assume, units, nulls, table, other, notReadBy, csv);
+        return new SideSettings(
+                profile, names, uncompared, skip, at, assume, units, nulls, table, other, notReadBy, csv);
     }
 
     /** The same with other settings for single columns. */
     public SideSettings withColumns(
             Map<String, List<String>> otherNames, Map<String, Unit> otherUnits, Map<String, String> otherNulls) {
         return new SideSettings(
-                profile, otherNames, uncompared, skip, at, assume, otherUnits, otherNulls, table, unmapped, notReadBy, csv);
+                profile,
+                otherNames,
+                uncompared,
+                skip,
+                at,
+                assume,
+                otherUnits,
+                otherNulls,
+                table,
+                unmapped,
+                notReadBy,
+                csv);
     }
 
     /** The same, where the settings that {@code other} has for single columns count first. */

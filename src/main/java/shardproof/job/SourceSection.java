@@ -1,7 +1,5 @@
 package shardproof.job;
 
-import java.util.function.Function;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
@@ -11,6 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +96,8 @@ final class SourceSection {
         if (path.isEmpty() && (database == null || !direct.map(Setting::flag).orElse(!anyExport))) {
             return new Job.Source(null, null, null);
         }
-        SideSettings settings = settingsByWave.computeIfAbsent(waves.getOrDefault(shard, defaults).name(), _ -> settings(shard));
+        SideSettings settings = settingsByWave.computeIfAbsent(
+                waves.getOrDefault(shard, defaults).name(), _ -> settings(shard));
         return new Job.Source(
                 path.map(this::pattern).orElseGet(() -> requireNonNull(database).path()),
                 find(shard, "snapshot").map(SourceSection::snapshot).orElse(null),

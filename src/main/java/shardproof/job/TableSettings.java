@@ -37,8 +37,8 @@ public record TableSettings(
         static Format parse(String text) {
             return Enums.getIfPresent(Format.class, Ascii.toUpperCase(text))
                     .toJavaUtil()
-                    .orElseThrow(() -> new BadInputException(
-                            "unknown format '" + text + "': give iceberg, delta or csv, or none for plain Parquet folders"));
+                    .orElseThrow(() -> new BadInputException("unknown format '" + text
+                            + "': give iceberg, delta or csv, or none for plain Parquet folders"));
         }
 
         @JsonValue

@@ -1,6 +1,5 @@
 package shardproof.rules;
 
-import shardproof.job.CsvDialect;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
@@ -20,6 +19,7 @@ import shardproof.certificate.BadEvidenceException;
 import shardproof.certificate.Certificate;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.job.CsvDialect;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.job.SideSettings;
@@ -99,9 +99,10 @@ public record ClearedFileRule(Job job, List<Obligation> covering) {
     public boolean couldBeRead() {
         Set<String> known = namesHere();
         Terms terms = first().terms();
-        return namesSayNothing() || terms.columns().stream()
-                .filter(column -> !terms.optional().contains(column.name()) && column.defaultValue() == null)
-                .noneMatch(column -> Collections.disjoint(known, side().namesInFiles(column.name())));
+        return namesSayNothing()
+                || terms.columns().stream()
+                        .filter(column -> !terms.optional().contains(column.name()) && column.defaultValue() == null)
+                        .noneMatch(column -> Collections.disjoint(known, side().namesInFiles(column.name())));
     }
 
     /** A time by which every covered file had been made. {@code now} serves where a certificate is unknown. */

@@ -356,8 +356,10 @@ public final class RowScanner implements AutoCloseable {
         for (int i = 0; i < keyColumns.length; i++) {
             rows.key[i] = batch.values(keyColumns[i]);
             if (rows.key[i].hasNull()) {
-                throw batch.locate(new FileFault(
-                        Code.NULL_KEY, "the key column " + FileFault.quote(names.get(keyColumns[i])) + " holds a NULL"),
+                throw batch.locate(
+                        new FileFault(
+                                Code.NULL_KEY,
+                                "the key column " + FileFault.quote(names.get(keyColumns[i])) + " holds a NULL"),
                         Ints.indexOf(batch.column(keyColumns[i]).lengths(), ColumnVector.NULL_LENGTH));
             }
         }

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.format.FileContent;
 import shardproof.format.FileFault;
@@ -48,7 +47,10 @@ final class CsvGuess {
         if (2 * found.size() < files.size() || found.isEmpty()) {
             return null;
         }
-        return found.stream().filter(csv -> !csv.nullText().isEmpty()).findFirst().orElse(found.getFirst());
+        return found.stream()
+                .filter(csv -> !csv.nullText().isEmpty())
+                .findFirst()
+                .orElse(found.getFirst());
     }
 
     static FileFormat formatOf(@Nullable CsvDialect csv, StoredFile file) {
@@ -60,7 +62,8 @@ final class CsvGuess {
         List<String> names = Excerpt.names(otherSide);
         Map<String, String> byField = new HashMap<>();
         if (csv != null && csv.fields().size() == names.size()) {
-            IntStream.range(0, names.size()).forEach(at -> byField.put(csv.fields().get(at), names.get(at)));
+            IntStream.range(0, names.size())
+                    .forEach(at -> byField.put(csv.fields().get(at), names.get(at)));
         }
         return byField;
     }
@@ -68,8 +71,13 @@ final class CsvGuess {
     static @Nullable CsvDialect renamed(@Nullable CsvDialect csv, Map<String, String> names) {
         return csv == null
                 ? null
-                : new CsvDialect(csv.delimiter(), csv.header(), csv.nullText(),
-                        csv.fields().stream().map(field -> names.getOrDefault(field, field)).toList());
+                : new CsvDialect(
+                        csv.delimiter(),
+                        csv.header(),
+                        csv.nullText(),
+                        csv.fields().stream()
+                                .map(field -> names.getOrDefault(field, field))
+                                .toList());
     }
 
     /** A text for NULL makes two values one, so it is only proposed. */
@@ -79,13 +87,18 @@ final class CsvGuess {
         }
         JobDraft.line(text, "  format: csv", "");
         JobDraft.line(text, "  csv:", "");
-        JobDraft.line(text, "    delimiter: " + (csv.delimiter().equals("\t") ? "\"\\t\"" : JobDraft.name(csv.delimiter())), "");
+        JobDraft.line(
+                text,
+                "    delimiter: " + (csv.delimiter().equals("\t") ? "\"\\t\"" : JobDraft.name(csv.delimiter())),
+                "");
         JobDraft.line(text, "    header: " + csv.header(), "");
         if (!csv.header() && withFields) {
-            JobDraft.line(text, "    fields: " + JobDraft.list(csv.fields()), "a guess; the columns in the files' order");
+            JobDraft.line(
+                    text, "    fields: " + JobDraft.list(csv.fields()), "a guess; the columns in the files' order");
         }
         if (!csv.nullText().isEmpty()) {
-            JobDraft.line(text, "    # nullText: '" + csv.nullText() + "'", "proposed: the unquoted field that is NULL");
+            JobDraft.line(
+                    text, "    # nullText: '" + csv.nullText() + "'", "proposed: the unquoted field that is NULL");
         }
     }
 
@@ -93,7 +106,8 @@ final class CsvGuess {
     private static Optional<CsvDialect> dialectOf(Store store, StoredFile file) {
         FileContent content = new RangedContent(store, file);
         try {
-            return !file.path().endsWith(".parquet") && Signature.of(content).filter(Signature::mayBeCsv).isPresent()
+            return !file.path().endsWith(".parquet")
+                            && Signature.of(content).filter(Signature::mayBeCsv).isPresent()
                     ? CsvSniffer.dialectOf(content, FileFormat.Compression.of(file.path()))
                     : Optional.empty();
         } catch (FileFault | UncheckedIOException e) {

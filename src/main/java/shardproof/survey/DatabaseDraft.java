@@ -1,11 +1,8 @@
 package shardproof.survey;
 
-import shardproof.store.PathRange;
-import shardproof.job.CsvDialect;
-import shardproof.job.Layout;
-import java.util.ArrayList;
 import com.google.common.collect.Streams;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,12 +12,15 @@ import shardproof.input.database.Database;
 import shardproof.input.database.DatabaseTable;
 import shardproof.input.database.NaturalTypes;
 import shardproof.input.database.ReadLimits;
+import shardproof.job.CsvDialect;
 import shardproof.job.DatabaseSection;
 import shardproof.job.DatabaseUrl;
+import shardproof.job.Layout;
 import shardproof.job.Locations;
 import shardproof.job.TableSettings;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
+import shardproof.store.PathRange;
 import shardproof.store.Store;
 
 /** Drafts a job whose source is a table, from that table's definition. */

@@ -1,6 +1,5 @@
 package shardproof.survey;
 
-import shardproof.job.CsvDialect;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
@@ -23,6 +22,7 @@ import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.input.archive.ArchiveTable;
 import shardproof.input.table.TableProjection;
+import shardproof.job.CsvDialect;
 import shardproof.job.Layout;
 import shardproof.job.Locations;
 import shardproof.job.ShardScheme;
@@ -100,10 +100,7 @@ public final class Drafter {
             throw new BadInputException(archive + " is a table without a data file");
         }
         Side table = new Side(archive, sample.listing(), data, List.of(), settings, null);
-        return drafter.guess(
-                sourceSide,
-                table,
-                drafter.read(table, data, item -> Excerpt.of(item, sample)));
+        return drafter.guess(sourceSide, table, drafter.read(table, data, item -> Excerpt.of(item, sample)));
     }
 
     static @Nullable TableSettings tableAt(String top, Store store, Map<String, String> profiles) throws IOException {
@@ -126,9 +123,11 @@ public final class Drafter {
         List<Excerpt> sourceFiles = read(source, table, Excerpt::of);
         Map<String, String> fields = CsvGuess.namesFrom(sourceFiles, listedArchive.csv());
         Side archive = listedArchive.withFields(fields);
-        List<Excerpt> archiveFiles = archived.stream().map(file -> file.renamed(fields)).toList();
+        List<Excerpt> archiveFiles =
+                archived.stream().map(file -> file.renamed(fields)).toList();
         if (source.csv() != null) {
-            warnings.add("A CSV file can be cut off without a trace, so the source needs 'rows' or 'database'. Give one of them before plan.");
+            warnings.add(
+                    "A CSV file can be cut off without a trace, so the source needs 'rows' or 'database'. Give one of them before plan.");
         }
         List<String> folders = table.stream()
                 .map(entry -> entry.file().path())
@@ -288,7 +287,8 @@ public final class Drafter {
     }
 
     private List<Entry> chooseTable(RdsTables tables, List<Excerpt> archive) throws IOException {
-        List<RdsTables.Choice> ranked = tables.rank(archive, files -> excerpts(files, null, new ArrayList<>(), Excerpt::of));
+        List<RdsTables.Choice> ranked =
+                tables.rank(archive, files -> excerpts(files, null, new ArrayList<>(), Excerpt::of));
         if (ranked.size() > 1) {
             warnings.add(
                     "Of %d exported tables, %s is most like the archive, and %s next. The other tables' files are reported as belonging to no shard."
@@ -346,7 +346,8 @@ public final class Drafter {
         if (data.isEmpty()) {
             throw new BadInputException(top + " is absent or holds no data file");
         }
-        return new Side(top, listed, data, skip.stream().limit(MAX_SKIP_GLOBS).toList(), null, CsvGuess.of(store, data));
+        return new Side(
+                top, listed, data, skip.stream().limit(MAX_SKIP_GLOBS).toList(), null, CsvGuess.of(store, data));
     }
 
     /** In a source, {@code skip} does not excuse that folder. */
@@ -374,7 +375,8 @@ public final class Drafter {
         return files;
     }
 
-    private List<Excerpt> excerpts(List<Entry> data, @Nullable CsvDialect csv, List<String> faults, Excerpting reading) throws IOException {
+    private List<Excerpt> excerpts(List<Entry> data, @Nullable CsvDialect csv, List<String> faults, Excerpting reading)
+            throws IOException {
         List<Excerpt> files = new ArrayList<>();
         try (Arena arena = Arena.ofShared()) {
             Sample sample = Sample.draw(store, data, file -> CsvGuess.formatOf(csv, file), random, arena);

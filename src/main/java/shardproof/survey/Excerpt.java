@@ -1,6 +1,5 @@
 package shardproof.survey;
 
-import shardproof.format.csv.CsvReader;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -13,11 +12,11 @@ import shardproof.common.Code;
 import shardproof.format.FileContent;
 import shardproof.format.FileDescription;
 import shardproof.format.FileFault;
-import shardproof.format.FileFormat;
 import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;
 import shardproof.format.TableField;
 import shardproof.format.any.AnyReader;
+import shardproof.format.csv.CsvReader;
 import shardproof.input.RowSource;
 import shardproof.input.folder.FileRows;
 import shardproof.job.FileRole;

@@ -1,6 +1,5 @@
 package shardproof.survey;
 
-import shardproof.job.CsvDialect;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -8,6 +7,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.Assumption;
+import shardproof.job.CsvDialect;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.job.ShardScheme;
@@ -43,7 +43,10 @@ public final class JobDraft {
             StoreAdvice stores) {}
 
     /** Each is null for plain folders of Parquet files. */
-    record Formats(@Nullable CsvDialect source, @Nullable CsvDialect archive, @Nullable TableSettings table) {}
+    record Formats(
+            @Nullable CsvDialect source,
+            @Nullable CsvDialect archive,
+            @Nullable TableSettings table) {}
 
     JobDraft(
             List<TypeGuess> columns,

@@ -51,8 +51,7 @@ final class Magnitudes {
     /** How far the samples lie from the nearest of the other side's values under a unit, in orders of magnitude. */
     static double distance(Unit unit, List<ColumnSample> samples, NavigableSet<BigDecimal> others) {
         return samples.stream()
-                .flatMap(sample -> sample.values()
-                        .map(text -> inUnit(unit, storedType(sample, text), text)))
+                .flatMap(sample -> sample.values().map(text -> inUnit(unit, storedType(sample, text), text)))
                 .filter(Objects::nonNull)
                 .mapToDouble(
                         number -> Math.min(ratio(number, others.floor(number)), ratio(number, others.ceiling(number))))
@@ -60,7 +59,9 @@ final class Magnitudes {
     }
 
     private static ColumnType storedType(ColumnSample sample, String text) {
-        return sample.isCsv() && text.matches("-?[0-9]{1,19}") ? INT : sample.declared().type();
+        return sample.isCsv() && text.matches("-?[0-9]{1,19}")
+                ? INT
+                : sample.declared().type();
     }
 
     private static double ratio(BigDecimal own, @Nullable BigDecimal other) {

@@ -1,6 +1,5 @@
 package shardproof.survey;
 
-import shardproof.input.folder.FolderInput;
 import com.google.common.base.Joiner;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
@@ -31,6 +30,7 @@ import shardproof.format.FileFault;
 import shardproof.format.Flaw;
 import shardproof.input.InputException;
 import shardproof.input.archive.ArchiveTable;
+import shardproof.input.folder.FolderInput;
 import shardproof.job.Assumption;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
@@ -90,7 +90,9 @@ public final class Planner {
         Plan.Side source = planner.withTables(planner.source(shards), shards, file.map());
         Plan.Side archive = planner.archive();
         planner.judgeStores(shards);
-        if (shards.stream().map(file.job().sources()::get).anyMatch(own -> own.settings().csv() != null && own.database() == null)) {
+        if (shards.stream()
+                .map(file.job().sources()::get)
+                .anyMatch(own -> own.settings().csv() != null && own.database() == null)) {
             planner.notes.add(CsvGuess.NULL_NOTE);
         }
         return new Plan(source, archive, planner.problems.all(), List.copyOf(planner.notes), planner.sourceFallsShort);

@@ -1,7 +1,5 @@
 package shardproof.survey;
 
-import shardproof.format.FileFormat;
-import java.util.function.Function;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -9,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import shardproof.common.Parallel;
+import shardproof.format.FileFormat;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
 
@@ -37,7 +37,13 @@ record Sample(List<Item> items, List<String> faults, boolean complete) {
      * Draws by priority sampling: a file's chance grows with its size, since a few large files can hold most rows among
      * millions of tiny ones, and its weight makes up for that chance.
      */
-    static Sample draw(Store store, List<SampledListing.Entry> offered, Function<StoredFile, FileFormat> formats, Random random, Arena arena) throws IOException {
+    static Sample draw(
+            Store store,
+            List<SampledListing.Entry> offered,
+            Function<StoredFile, FileFormat> formats,
+            Random random,
+            Arena arena)
+            throws IOException {
         List<SampledListing.Entry> readable = offered.stream()
                 .filter(entry -> !entry.storage().needsRestore())
                 .toList();
@@ -69,24 +75,33 @@ record Sample(List<Item> items, List<String> faults, boolean complete) {
     }
 
     private static Sample read(
-            Store store, List<SampledListing.Entry> chosen, Function<StoredFile, FileFormat> formats, double threshold, int offered, Arena arena)
+            Store store,
+            List<SampledListing.Entry> chosen,
+            Function<StoredFile, FileFormat> formats,
+            double threshold,
+            int offered,
+            Arena arena)
             throws IOException {
         List<Sample> singles = Parallel.map(chosen, Folders.REQUESTS, entry -> {
             MemorySegment content = arena.allocate(bytesToRead(entry.file(), formats));
- boolean whole = content.byteSize() == entry.file().size();
+            boolean whole = content.byteSize() == entry.file().size();
             try {
                 if (whole) {
- store.read(entry.file(), content);
- } else {
- store.read(entry.file(), 0, content);
- }
+                    store.read(entry.file(), content);
+                } else {
+                    store.read(entry.file(), 0, content);
+                }
             } catch (IOException e) {
                 return new Sample(List.of(), List.of(String.valueOf(e.getMessage())), false);
             }
             double weight = Math.max(entry.weight(), threshold / bytes(entry));
             FileFormat format = formats.apply(entry.file());
             Item item = !whole && format instanceof FileFormat.Csv csv
-                    ? new Item(entry.file(), new FileFormat.Csv(csv.dialect(), csv.compression(), true), weight * bytes(entry) / CSV_START_BYTES, content)
+                    ? new Item(
+                            entry.file(),
+                            new FileFormat.Csv(csv.dialect(), csv.compression(), true),
+                            weight * bytes(entry) / CSV_START_BYTES,
+                            content)
                     : new Item(entry.file(), format, weight, content);
             return new Sample(List.of(item), List.of(), whole);
         });
@@ -96,11 +111,14 @@ record Sample(List<Item> items, List<String> faults, boolean complete) {
                 .toList();
         List<String> faults =
                 singles.stream().flatMap(single -> single.faults().stream()).toList();
-        return new Sample(items, faults, items.size() == offered && singles.stream().allMatch(Sample::complete));
+        return new Sample(
+                items, faults, items.size() == offered && singles.stream().allMatch(Sample::complete));
     }
 
     private static long bytesToRead(StoredFile file, Function<StoredFile, FileFormat> formats) {
-        return file.size() > BUDGET_BYTES && formats.apply(file) instanceof FileFormat.Csv ? CSV_START_BYTES : file.size();
+        return file.size() > BUDGET_BYTES && formats.apply(file) instanceof FileFormat.Csv
+                ? CSV_START_BYTES
+                : file.size();
     }
 
     private static long bytes(SampledListing.Entry entry) {

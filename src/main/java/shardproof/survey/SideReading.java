@@ -1,6 +1,5 @@
 package shardproof.survey;
 
-import shardproof.format.csv.CsvReader;
 import static shardproof.row.ColumnType.BOOL;
 import static shardproof.row.ColumnType.BYTES;
 import static shardproof.row.ColumnType.FLOAT;
@@ -17,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import shardproof.format.csv.CsvReader;
 import shardproof.job.Unit;
 import shardproof.row.Column;
 import shardproof.survey.Excerpt.ColumnSample;
@@ -43,7 +43,9 @@ record SideReading(@Nullable Unit unit, @Nullable String nullText) {
         if (unread.isEmpty()) {
             boolean single = own.stream().anyMatch(ColumnSample::isCsv)
                     && type.innermost().type() == FLOAT
-                    && otherSide.stream().anyMatch(sample -> SINGLE.matcher(sample.storedAs()).find());
+                    && otherSide.stream()
+                            .anyMatch(
+                                    sample -> SINGLE.matcher(sample.storedAs()).find());
             return new SideReading(single ? Unit.FLOAT32 : null, nullText);
         }
         TreeSet<BigDecimal> others = otherSide.stream()
@@ -83,7 +85,9 @@ record SideReading(@Nullable Unit unit, @Nullable String nullText) {
             return true;
         }
         if (sample.isCsv()) {
-            return values.stream().allMatch(text -> text.equals(Excerpt.LONG_VALUE) ? TextValues.mayBeLong(type) : CsvReader.reads(type, text));
+            return values.stream()
+                    .allMatch(text ->
+                            text.equals(Excerpt.LONG_VALUE) ? TextValues.mayBeLong(type) : CsvReader.reads(type, text));
         }
         return switch (sample.declared().type()) {
             case STRING, JSON -> type.type() != FLOAT && TextValues.readAs(type, values);

@@ -22,7 +22,6 @@ import shardproof.format.RowReader;
 import shardproof.format.any.AnyReader;
 import shardproof.input.RowSource;
 import shardproof.input.folder.FileRows;
-import shardproof.input.folder.FolderInput;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Layout;
@@ -170,8 +169,7 @@ final class TrialScan {
             if (role.emptySegment()) {
                 throw new FileFault(Code.READ_BACK, "has an empty name in its path, which query engines cannot open");
             }
-            List<FileColumn> columns = AnyReader.describe(
-                            item.format(), FileContent.of(item.content()))
+            List<FileColumn> columns = AnyReader.describe(item.format(), FileContent.of(item.content()))
                     .columns();
             return new Outcome(
                     item,

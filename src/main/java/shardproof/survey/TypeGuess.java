@@ -166,7 +166,8 @@ record TypeGuess(
         if (reported != null && TextValues.readAs(scalar(reported), texts)) {
             return scalar(reported);
         }
-        Optional<Column> ofCsv = source.stream().allMatch(ColumnSample::isCsv) ? typeOfCsv(source, archive) : Optional.empty();
+        Optional<Column> ofCsv =
+                source.stream().allMatch(ColumnSample::isCsv) ? typeOfCsv(source, archive) : Optional.empty();
         if (ofCsv.isPresent()) {
             return ofCsv.get();
         }
@@ -188,7 +189,8 @@ record TypeGuess(
         return declared(archive)
                 .filter(column -> column.type() != STRING)
                 .or(() -> Optional.of(scalar(INT)).filter(_ -> !filled(source).isEmpty()))
-                .filter(type -> SideReading.of(type, source, archive) != null && SideReading.of(type, archive, source) != null);
+                .filter(type ->
+                        SideReading.of(type, source, archive) != null && SideReading.of(type, archive, source) != null);
     }
 
     /** Where files disagree, a declared type wins over text, text over bytes, and a decimal over an int. */

@@ -37,10 +37,16 @@ class CsvJobsTest {
         site.describe("a: string, b: string", SOURCE, ARCHIVE, "");
         assertThat(site.outcome()).isEqualTo("VERIFIED");
 
-        String payload = site.run("certificate", site.job(), "--shard", 0).expect(0).json().path("payload").asString();
-        JsonNode archive = Json.MAPPER.readTree(Base64.getDecoder().decode(payload)).at("/predicate/archive");
+        String payload = site.run("certificate", site.job(), "--shard", 0)
+                .expect(0)
+                .json()
+                .path("payload")
+                .asString();
+        JsonNode archive =
+                Json.MAPPER.readTree(Base64.getDecoder().decode(payload)).at("/predicate/archive");
         assertThat(archive.path("format").asString()).isEqualTo("csv");
-        assertThat(archive.path("csv")).isEqualTo(Json.MAPPER.readTree("{\"delimiter\":\",\",\"header\":true,\"nullText\":\"\"}"));
+        assertThat(archive.path("csv"))
+                .isEqualTo(Json.MAPPER.readTree("{\"delimiter\":\",\",\"header\":true,\"nullText\":\"\"}"));
         assertThat(Result.run("plan", site.job()).expect(0).out()).contains("psql --csv");
     }
 
@@ -49,7 +55,9 @@ class CsvJobsTest {
         site.describe("a: string, b: string", SOURCE, ARCHIVE, "");
         write("arc/a.csv.gz", "id,a,b\n1,x,\n2,,y\n");
 
-        assertThat(site.verify().path("offenders").toString()).contains("altered", "\"id\":\"2\"").doesNotContain("\"1\"");
+        assertThat(site.verify().path("offenders").toString())
+                .contains("altered", "\"id\":\"2\"")
+                .doesNotContain("\"1\"");
         assertThat(site.run("explain", site.job(), "id=2").out()).contains("a.csv.gz");
         site.run("offenders", site.job(), "--all", "--out", root.resolve("keys"));
         assertThat(Site.dataFiles(root.resolve("keys"))).hasSize(1);
@@ -69,7 +77,8 @@ class CsvJobsTest {
         site.describe("a: string, b: string", SOURCE, ARCHIVE, "");
         write("src/a.csv", "id,a,b\n1,\"x\n\",\n,,\n");
 
-        assertThat(site.verify().path("reason").asString()).contains("src/a.csv", "line 4: the key column 'id' holds a NULL");
+        assertThat(site.verify().path("reason").asString())
+                .contains("src/a.csv", "line 4: the key column 'id' holds a NULL");
     }
 
     @Test
@@ -109,7 +118,9 @@ class CsvJobsTest {
     @Test
     void aFolderThatContradictsItsRowsIsRefused() throws IOException {
         site.describe("a: string, b: string", SOURCE, ARCHIVE, "");
-        Files.move(root.resolve("arc/a.csv.gz"), Files.createDirectory(root.resolve("arc/a=x")).resolve("a.csv.gz"));
+        Files.move(
+                root.resolve("arc/a.csv.gz"),
+                Files.createDirectory(root.resolve("arc/a=x")).resolve("a.csv.gz"));
 
         assertThat(site.outcome()).isEqualTo("read-back");
     }
@@ -169,10 +180,13 @@ class CsvJobsTest {
         site.init().expect(0);
 
         String draft = Files.readString(site.job());
-        assertThat(draft).contains("delimiter: \"\\t\"", "header: false", "# nullText: '\\N'", "# units: {score: float32}");
-        Files.writeString(site.job(), draft.replaceAll(".*\n  # (.*proposed in place)", "  $1")
-                .replaceAll("# (.*# proposed:)", "$1")
-                .replace("# rows: counts.csv", "rows: 2"));
+        assertThat(draft)
+                .contains("delimiter: \"\\t\"", "header: false", "# nullText: '\\N'", "# units: {score: float32}");
+        Files.writeString(
+                site.job(),
+                draft.replaceAll(".*\n  # (.*proposed in place)", "  $1")
+                        .replaceAll("# (.*# proposed:)", "$1")
+                        .replace("# rows: counts.csv", "rows: 2"));
         Result.run("plan", site.job()).expect(0);
         assertThat(site.outcome()).isEqualTo("VERIFIED");
     }
@@ -180,6 +194,8 @@ class CsvJobsTest {
     private void write(String path, String text) throws IOException {
         byte[] bytes = text.getBytes(UTF_8);
         Files.createDirectories(root.resolve(path).getParent());
-        Files.write(root.resolve(path), path.endsWith(".gz") ? CsvFiles.gzip(bytes) : path.endsWith(".zst") ? CsvFiles.zstd(bytes) : bytes);
+        Files.write(
+                root.resolve(path),
+                path.endsWith(".gz") ? CsvFiles.gzip(bytes) : path.endsWith(".zst") ? CsvFiles.zstd(bytes) : bytes);
     }
 }

@@ -18,8 +18,10 @@ class CsvOnClusterTest {
         Path script = Files.writeString(root.resolve("export.sql"), """
                 CREATE TEMP TABLE notes AS SELECT n AS id, '"a",' || chr(10) || n AS body FROM generate_series(1, 5000) AS n;
                 \\copy notes TO '%s' (FORMAT csv, HEADER)
-                """.formatted(Files.createDirectory(root.resolve("source")).resolve("all.csv")));
-        Result.of(DatabaseServer.shared(DatabaseServer.Product.POSTGRES).psql("postgres", script)).expect(0);
+                """.formatted(
+                        Files.createDirectory(root.resolve("source")).resolve("all.csv")));
+        Result.of(DatabaseServer.shared(DatabaseServer.Product.POSTGRES).psql("postgres", script))
+                .expect(0);
         Files.writeString(root.resolve("job.yaml"), """
                 name: notes
                 columns: {id: int, body: string}
@@ -48,7 +50,14 @@ class CsvOnClusterTest {
                     shardproof audit job.yaml "$server" || echo "audit exits with $?"
                     """, root, Map.of());
             assertThat(result.expect(0).out())
-                    .containsSubsequence("altered", "4711", "source/all.csv", "VERIFIED", "VERIFIED", "cut off", "audit exits with 3");
+                    .containsSubsequence(
+                            "altered",
+                            "4711",
+                            "source/all.csv",
+                            "VERIFIED",
+                            "VERIFIED",
+                            "cut off",
+                            "audit exits with 3");
         } finally {
             Result.run("cluster", "down", "--dir", root.resolve("cluster"));
         }

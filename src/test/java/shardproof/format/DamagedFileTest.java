@@ -79,9 +79,7 @@ class DamagedFileTest {
     void textFormatsAreRefusedByName() throws IOException {
         refused(TestFile.segment("id,note\r\n1,é\r\n".getBytes(UTF_8)), "CSV");
         refused(TestFile.segment("\ufeff{\"id\": 1}\n".getBytes(UTF_8)), "JSON Lines");
-        refused(
-                TestFile.segment(TestFile.compress(CompressionCodec.GZIP, new byte[9])),
-                "has compressed");
+        refused(TestFile.segment(TestFile.compress(CompressionCodec.GZIP, new byte[9])), "has compressed");
         refused(TestFile.segment("Obj\1\4".getBytes(UTF_8)), "Avro");
     }
 

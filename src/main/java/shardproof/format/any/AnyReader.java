@@ -1,8 +1,7 @@
 package shardproof.format.any;
 
-import shardproof.format.csv.CsvReader;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import shardproof.format.FileContent;
 import shardproof.format.FileDescription;
 import shardproof.format.FileFault;
@@ -10,6 +9,7 @@ import shardproof.format.FileFormat;
 import shardproof.format.PathValues;
 import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;
+import shardproof.format.csv.CsvReader;
 import shardproof.format.parquet.ParquetReader;
 import shardproof.row.Column;
 
@@ -57,14 +57,17 @@ public final class AnyReader implements RowReader {
     public void close() {
         parquet.close();
         if (csv != null) {
- csv.close();
- }
+            csv.close();
+        }
     }
 
     private RowReader readerOf(FileFormat format) {
         return switch (format) {
             case FileFormat.Parquet _ -> parquet;
-            case FileFormat.Csv _ -> csv = csv != null ? csv : new CsvReader(columns());
+            case FileFormat.Csv _ -> {
+                csv = csv != null ? csv : new CsvReader(columns());
+                yield csv;
+            }
         };
     }
 }

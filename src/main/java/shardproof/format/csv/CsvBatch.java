@@ -1,12 +1,12 @@
 package shardproof.format.csv;
 
-import java.util.HashMap;
-import java.util.Map;
 import static shardproof.format.RowReader.BATCH_ROWS;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import shardproof.format.BatchColumn;
 import shardproof.format.ColumnValues;
@@ -200,7 +200,8 @@ final class CsvBatch implements RowReader.Batch {
 
         @Override
         public ColumnVector column(int index) throws FileFault {
-            ColumnVector out = vectors.computeIfAbsent(index, _ -> BatchColumn.newVector(columns.get(index).type()));
+            ColumnVector out = vectors.computeIfAbsent(
+                    index, _ -> BatchColumn.newVector(columns.get(index).type()));
             if (!gathered.get(index)) {
                 gathered.set(index);
                 out.gather(CsvBatch.this.column(index), rows, count);

@@ -65,7 +65,9 @@ final class CsvColumn {
         ownNullText = own == null ? null : own.getBytes(UTF_8);
         Unit unit = side.units().get(column.name());
         floats = unit == Unit.FLOAT32 ? FloatText.SINGLE : FloatText.DOUBLE;
-        counted = unit != null && (unit == Unit.DAYS || unit.perSecond() > 0) ? new UnitValues(unit, column.type()) : null;
+        counted = unit != null && (unit == Unit.DAYS || unit.perSecond() > 0)
+                ? new UnitValues(unit, column.type())
+                : null;
     }
 
     /** Removes a field's quotes in place, and returns the length of the text that then starts after the first. */
@@ -88,7 +90,8 @@ final class CsvColumn {
     }
 
     /** May be called once for a batch, whose text it overwrites. The rows that are {@code leftOut} become NULL. */
-    ColumnValues read(RecordBuffer records, boolean @Nullable [] leftOut, Texts texts, ColumnVector out) throws FileFault {
+    ColumnValues read(RecordBuffer records, boolean @Nullable [] leftOut, Texts texts, ColumnVector out)
+            throws FileFault {
         int present = findTexts(records, leftOut, texts);
         out.clear();
         try {
@@ -96,8 +99,11 @@ final class CsvColumn {
         } catch (InvalidValueException e) {
             int index = out.size();
             int from = texts.offsets[index];
-            String advice = CsvFaults.valueAdvice(records.data(), from, from + texts.lengths[index], column.type(), nameInFile, dialect);
-            throw new FileFault(Code.VALUE_INVALID, e.getMessage() + advice).inColumn(nameInFile).onLine(records.line(texts.rows[index]));
+            String advice = CsvFaults.valueAdvice(
+                    records.data(), from, from + texts.lengths[index], column.type(), nameInFile, dialect);
+            throw new FileFault(Code.VALUE_INVALID, e.getMessage() + advice)
+                    .inColumn(nameInFile)
+                    .onLine(records.line(texts.rows[index]));
         }
         return new ColumnValues(out, null, IN_ORDER, texts.rows, present, records.size());
     }
@@ -157,7 +163,8 @@ final class CsvColumn {
             count.clear();
             count.putText(ColumnType.INT, text, from, to);
             if (Encoding.payloadLength(count.array(), 0) != Long.BYTES) {
-                throw new InvalidValueException("the value is too many " + counted.unit() + " for a " + column.typeText());
+                throw new InvalidValueException(
+                        "the value is too many " + counted.unit() + " for a " + column.typeText());
             }
             counted.putCount(Encoding.longAt(count.array(), Encoding.HEADER_BYTES), out);
         } else {
@@ -190,7 +197,8 @@ final class CsvColumn {
             text[from + 2 + i] = (byte) digits;
         }
         if (digits < 0) {
-            throw new InvalidValueException("the value is not bytes as PostgreSQL prints them, such as \\x00ff in lower case");
+            throw new InvalidValueException(
+                    "the value is not bytes as PostgreSQL prints them, such as \\x00ff in lower case");
         }
         out.putBytes(ColumnType.BYTES, text, from + 2, length);
     }

@@ -33,18 +33,23 @@ final class CsvFaults {
                         && kind != Signature.JSON
                         && !(kind == Signature.GZIP && format.compression() == FileFormat.Compression.GZIP)
                         && !(kind == Signature.ZSTD && format.compression() == FileFormat.Compression.ZSTD))
-                .map(kind -> new FileFault(Code.FILE_UNSUPPORTED, "not a CSV file: it looks like " + kind + switch (kind) {
-                    case GZIP -> ", so its name must end in .gz";
-                    case ZSTD -> ", so its name must end in .zst";
-                    case UTF_16 -> ", and only UTF-8 is read";
-                    case PARQUET -> ", and all files of a side or a wave have one format";
-                    default -> ", which is not read";
-                }));
+                .map(kind -> new FileFault(
+                        Code.FILE_UNSUPPORTED,
+                        "not a CSV file: it looks like " + kind
+                                + switch (kind) {
+                                    case GZIP -> ", so its name must end in .gz";
+                                    case ZSTD -> ", so its name must end in .zst";
+                                    case UTF_16 -> ", and only UTF-8 is read";
+                                    case PARQUET -> ", and all files of a side or a wave have one format";
+                                    default -> ", which is not read";
+                                }));
     }
 
     static FileFault markWithoutHeader() {
-        return FileFault.damaged("it begins with a byte order mark, which without a header could be a part of the first value."
-                + " Export it without the mark, or with a header").onLine(1);
+        return FileFault.damaged(
+                        "it begins with a byte order mark, which without a header could be a part of the first value."
+                                + " Export it without the mark, or with a header")
+                .onLine(1);
     }
 
     static FileFault unfinished(byte[] text, int from, int to) {
@@ -54,7 +59,9 @@ final class CsvFaults {
         }
         return FileFault.damaged(
                 "%s, so the file may be cut off. Copy or export it again",
-                quotes % 2 == 0 ? "the last record has no line break after it" : "a quote in this record is never closed");
+                quotes % 2 == 0
+                        ? "the last record has no line break after it"
+                        : "a quote in this record is never closed");
     }
 
     static FileFault tooLong() {
@@ -70,7 +77,8 @@ final class CsvFaults {
     }
 
     static FileFault otherEncoding() {
-        return new FileFault(Code.FILE_UNSUPPORTED,
+        return new FileFault(
+                Code.FILE_UNSUPPORTED,
                 "the text is not UTF-8. It may be Latin-1 or Windows-1252; export it again with ENCODING 'UTF8'");
     }
 
@@ -78,7 +86,8 @@ final class CsvFaults {
     static FileFault misplacedQuote(byte[] text, int from, int at, boolean opens, CsvDialect dialect) {
         String record = excerpt(text, from, at + 1);
         if (record.matches("(?s)\\s*[{\\[]\\s*[{\"].*")) {
-            return new FileFault(Code.FILE_UNSUPPORTED, "not a CSV file: it looks like " + Signature.JSON + ", which is not read");
+            return new FileFault(
+                    Code.FILE_UNSUPPORTED, "not a CSV file: it looks like " + Signature.JSON + ", which is not read");
         }
         int beside = text[opens ? at - 1 : at];
         String cause;
@@ -91,20 +100,27 @@ final class CsvFaults {
         } else {
             cause = "A field that holds a quote must be quoted, with each quote in it doubled";
         }
-        return FileFault.damaged("%s. %s", opens ? "an unquoted field holds a quote" : "text follows a closing quote", cause);
+        return FileFault.damaged(
+                "%s. %s", opens ? "an unquoted field holds a quote" : "text follows a closing quote", cause);
     }
 
     /** A stray quote shows only at the next one, which may be many lines later. */
     static FileFault within(FileFault fault, long recordLine, long line) {
         return line == recordLine
                 ? fault.onLine(line)
-                : FileFault.of(fault.code(), "in the record that begins on line %d, %s", recordLine, fault.getMessage()).onLine(line);
+                : FileFault.of(
+                                fault.code(),
+                                "in the record that begins on line %d, %s",
+                                recordLine,
+                                String.valueOf(fault.getMessage()))
+                        .onLine(line);
     }
 
     /** A {@code width} of 0 stands for a header's. */
     static FileFault otherWidth(byte[] text, int from, int to, int fields, int width, CsvDialect dialect) {
         if (width == 0) {
-            return FileFault.of(Code.FILE_OVER_LIMIT, "the header has more than the limit of %d fields", CsvDialect.MAX_FIELDS);
+            return FileFault.of(
+                    Code.FILE_OVER_LIMIT, "the header has more than the limit of %d fields", CsvDialect.MAX_FIELDS);
         }
         String record = excerpt(text, from, to);
         String cause = otherDelimiter(record, fields, dialect).orElseGet(() -> {
@@ -112,13 +128,17 @@ final class CsvFaults {
                 return ESCAPES;
             }
             if (fields > width) {
-                return "A field with the delimiter in it may lack its quotes" + (dialect.header() ? "" : ", or `csv.fields` must name further columns");
+                return "A field with the delimiter in it may lack its quotes"
+                        + (dialect.header() ? "" : ", or `csv.fields` must name further columns");
             }
             return "It may be a title, a total, or a field with a line break and no quotes";
         });
         return FileFault.damaged(
                 "the record has %s fields than the %d %s. %s",
-                fields > width ? "more" : "fewer", width, dialect.header() ? "of the header" : "that the job gives", cause);
+                fields > width ? "more" : "fewer",
+                width,
+                dialect.header() ? "of the header" : "that the job gives",
+                cause);
     }
 
     /** For a first record that has few of the job's names. It may hold values, so none of it is quoted. */
@@ -146,7 +166,8 @@ final class CsvFaults {
         if (!field.equals(field.strip())) {
             return ". It has white space around it, which is never trimmed";
         }
-        return (type == ColumnType.DECIMAL || type == ColumnType.FLOAT || type == ColumnType.INT) && DECIMAL_COMMA.matcher(field).matches()
+        return (type == ColumnType.DECIMAL || type == ColumnType.FLOAT || type == ColumnType.INT)
+                        && DECIMAL_COMMA.matcher(field).matches()
                 ? ". It holds a comma, as a spreadsheet writes it; use the database's own export"
                 : "";
     }
@@ -159,7 +180,8 @@ final class CsvFaults {
     }
 
     private static String delimiterAdvice(char likely) {
-        return "The file seems to have another delimiter, so give `csv: {delimiter: \"%s\"}`".formatted(likely == '\t' ? "\\t" : likely);
+        return "The file seems to have another delimiter, so give `csv: {delimiter: \"%s\"}`"
+                .formatted(likely == '\t' ? "\\t" : likely);
     }
 
     private static String excerpt(byte[] text, int from, int to) {

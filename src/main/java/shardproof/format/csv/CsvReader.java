@@ -1,8 +1,5 @@
 package shardproof.format.csv;
 
-import shardproof.row.InvalidValueException;
-import shardproof.row.Encoder;
-import shardproof.job.SideSettings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -22,8 +19,11 @@ import shardproof.format.PathValues;
 import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;
 import shardproof.job.CsvDialect;
+import shardproof.job.SideSettings;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
+import shardproof.row.Encoder;
+import shardproof.row.InvalidValueException;
 
 /**
  * Reads CSV files as rows of a job's columns. One thread uses it, for many files. Only all that precedes a byte says
@@ -59,7 +59,8 @@ public final class CsvReader implements RowReader {
             List<String> names = reader.whileOpen(file, format, () -> reader.names(format.dialect()));
             return new FileDescription(
                     names.stream()
-                            .map(name -> new FileDescription.FileColumn(name, new Column(name, ColumnType.STRING), STORED_AS))
+                            .map(name -> new FileDescription.FileColumn(
+                                    name, new Column(name, ColumnType.STRING), STORED_AS))
                             .toList(),
                     -1);
         }
@@ -69,7 +70,8 @@ public final class CsvReader implements RowReader {
     public static boolean reads(Column column, String field) {
         byte[] text = field.getBytes(UTF_8);
         try {
-            new CsvColumn(column, 0, "", SideSettings.NONE, CsvDialect.DEFAULT).putField(text, 0, text.length, new Encoder());
+            new CsvColumn(column, 0, "", SideSettings.NONE, CsvDialect.DEFAULT)
+                    .putField(text, 0, text.length, new Encoder());
             return true;
         } catch (InvalidValueException e) {
             return false;
@@ -100,12 +102,19 @@ public final class CsvReader implements RowReader {
     }
 
     private Result read(
-            FileContent file, ReadOptions options, PathValues path, RowGroups groups, @Nullable RowChoice choice, BatchSink sink)
+            FileContent file,
+            ReadOptions options,
+            PathValues path,
+            RowGroups groups,
+            @Nullable RowChoice choice,
+            BatchSink sink)
             throws FileFault {
         if (!groups.includes(0, 1)) {
             return new Result(0, null);
         }
-        FileFault ofPath = path.fault() == null ? null : new FileFault(path.fault().code(), path.fault().reason());
+        FileFault ofPath = path.fault() == null
+                ? null
+                : new FileFault(path.fault().code(), path.fault().reason());
         if (ofPath != null && !options.archive()) {
             throw ofPath;
         }
@@ -154,9 +163,10 @@ public final class CsvReader implements RowReader {
         for (int field = 0; field < records.width(); field++) {
             int start = records.start(0, field);
             int end = records.end(0, field);
-            names.add(text[start] == '"'
-                    ? new String(text, start + 1, CsvColumn.unquote(text, start, end), UTF_8)
-                    : new String(text, start, end - start, UTF_8));
+            names.add(
+                    text[start] == '"'
+                            ? new String(text, start + 1, CsvColumn.unquote(text, start, end), UTF_8)
+                            : new String(text, start, end - start, UTF_8));
         }
         return names;
     }
@@ -165,15 +175,22 @@ public final class CsvReader implements RowReader {
             throws FileFault {
         int[] positions;
         try {
-            positions = ColumnMatch.positions(columns, names, options, path.bound().keySet(), dialect.header() ? "the header" : "`csv.fields`");
+            positions = ColumnMatch.positions(
+                    columns, names, options, path.bound().keySet(), dialect.header() ? "the header" : "`csv.fields`");
         } catch (FileFault fault) {
-            throw dialect.header() ? ofHeader(fault, names, options, path, dialect).onLine(records.line(0)) : fault;
+            throw dialect.header()
+                    ? ofHeader(fault, names, options, path, dialect).onLine(records.line(0))
+                    : fault;
         }
         Map<String, Integer> seen = new HashMap<>();
         for (String name : names) {
             Integer earlier = seen.putIfAbsent(name, seen.size() + 1);
             if (earlier != null) {
-                throw FileFault.of(Code.FILE_DAMAGED, "the header's fields %d and %d have the same name", earlier, seen.size() + 1)
+                throw FileFault.of(
+                                Code.FILE_DAMAGED,
+                                "the header's fields %d and %d have the same name",
+                                earlier,
+                                seen.size() + 1)
                         .onLine(records.line(0));
             }
         }
@@ -188,14 +205,20 @@ public final class CsvReader implements RowReader {
     }
 
     /** A first record that lacks half of the job's names may be a row, whose values no reason may quote. */
-    private FileFault ofHeader(FileFault fault, List<String> names, ReadOptions options, PathValues path, CsvDialect dialect) {
-        List<String> expected = columns.stream().filter(column -> column.defaultValue() == null).map(Column::name)
- .filter(name -> !path.bound().containsKey(name) && !options.optional().contains(name)).toList();
+    private FileFault ofHeader(
+            FileFault fault, List<String> names, ReadOptions options, PathValues path, CsvDialect dialect) {
+        List<String> expected = columns.stream()
+                .filter(column -> column.defaultValue() == null)
+                .map(Column::name)
+                .filter(name ->
+                        !path.bound().containsKey(name) && !options.optional().contains(name))
+                .toList();
         List<String> lacking = expected.stream()
                 .filter(name -> Collections.disjoint(options.side().namesInFiles(name), names))
                 .toList();
         return 2 * lacking.size() < expected.size() || lacking.isEmpty()
                 ? fault
-                : CsvFaults.noHeader(String.join(dialect.delimiter(), names), names.size(), ColumnMatch.quote(lacking), dialect);
+                : CsvFaults.noHeader(
+                        String.join(dialect.delimiter(), names), names.size(), ColumnMatch.quote(lacking), dialect);
     }
 }

@@ -26,12 +26,14 @@ public final class CsvSniffer {
     private static final Pattern QUOTED = Pattern.compile("\"[^\"]*+(?:\"|$)");
 
     /** Matches what is far more likely a value than a name: a number, a date, a UUID, bytes or a list. */
-    private static final Pattern VALUE = Pattern.compile("[-+]?[0-9][-+0-9:. TZe]*|\\p{XDigit}{8}-[-\\p{XDigit}]{27}|[\\\\{].*");
+    private static final Pattern VALUE =
+            Pattern.compile("[-+]?[0-9][-+0-9:. TZe]*|\\p{XDigit}{8}-[-\\p{XDigit}]{27}|[\\\\{].*");
 
     private CsvSniffer() {}
 
     /** Empty for a file that has no text. Without a header, the fields are named by their places. */
-    public static Optional<CsvDialect> dialectOf(FileContent file, FileFormat.Compression compression) throws FileFault {
+    public static Optional<CsvDialect> dialectOf(FileContent file, FileFormat.Compression compression)
+            throws FileFault {
         String head = head(file, compression).replaceFirst("^\ufeff?[\r\n]*", "");
         // Each quoted part becomes one quote.
         List<String> records = QUOTED.matcher(head).replaceAll("\"").lines().toList();
@@ -41,22 +43,27 @@ public final class CsvSniffer {
         char delimiter = delimiterOf(records.getFirst());
         Splitter fields = Splitter.on(delimiter);
         int width = Math.min(fields.splitToList(records.getFirst()).size(), CsvDialect.MAX_FIELDS);
-        List<String> first = fields.splitToList(head.lines().findFirst().orElseThrow().replace("\"", ""));
-        boolean header = first.stream().noneMatch(VALUE.asMatchPredicate()) && Set.copyOf(first).size() == first.size();
+        List<String> first =
+                fields.splitToList(head.lines().findFirst().orElseThrow().replace("\"", ""));
+        boolean header = first.stream().noneMatch(VALUE.asMatchPredicate())
+                && Set.copyOf(first).size() == first.size();
         List<String> all = records.stream().flatMap(fields::splitToStream).toList();
-        String nullText = Stream.of("", "\\N", "NULL").filter(all::contains).findFirst().orElse("");
+        String nullText =
+                Stream.of("", "\\N", "NULL").filter(all::contains).findFirst().orElse("");
         return Optional.of(new CsvDialect(
                 String.valueOf(delimiter),
                 header,
                 nullText,
-                IntStream.rangeClosed(1, header ? 0 : width).mapToObj(place -> "column" + place).toList()));
+                IntStream.rangeClosed(1, header ? 0 : width)
+                        .mapToObj(place -> "column" + place)
+                        .toList()));
     }
 
     /** The usual delimiter that is the most frequent in a record, or a comma. */
     static char delimiterOf(String record) {
         return Collections.max(
                 Chars.asList(DELIMITERS.toCharArray()),
-                Comparator.comparing(each -> CharMatcher.is(each).countIn(record)));
+                Comparator.comparingInt(each -> CharMatcher.is(each).countIn(record)));
     }
 
     private static String head(FileContent file, FileFormat.Compression compression) throws FileFault {

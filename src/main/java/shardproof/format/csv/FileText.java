@@ -78,7 +78,11 @@ final class FileText implements AutoCloseable {
             stream = switch (file.size() == 0 ? Compression.NONE : format.compression()) {
                 case NONE -> new Stored();
                 // The JDK's stream passes over whatever follows the last sound member.
-                case GZIP -> GzipCompressorInputStream.builder().setInputStream(new Stored()).setDecompressConcatenated(true).get();
+                case GZIP ->
+                    GzipCompressorInputStream.builder()
+                            .setInputStream(new Stored())
+                            .setDecompressConcatenated(true)
+                            .get();
                 case ZSTD -> new ZstdInputStreamNoFinalizer(new Stored(), RecyclingBufferPool.INSTANCE);
             };
         }
@@ -90,7 +94,7 @@ final class FileText implements AutoCloseable {
         return FileFault.damaged(
                 "its name says that %s has compressed it, but it is cut off, damaged or not compressed so (%s)",
                 format.compression() == Compression.GZIP ? "gzip" : "zstd",
-                cause instanceof EOFException ? "it ends early" : cause.getMessage());
+                cause instanceof EOFException ? "it ends early" : String.valueOf(cause.getMessage()));
     }
 
     private final class Stored extends InputStream {
@@ -110,7 +114,8 @@ final class FileText implements AutoCloseable {
                 return -1;
             }
             if (position == sliceStart + slice.byteSize()) {
-                long wanted = Math.clamp(position, LEAST_SLICE_BYTES, file.isWhole() ? FETCHED_SLICE_BYTES : MOST_SLICE_BYTES);
+                long wanted = Math.clamp(
+                        position, LEAST_SLICE_BYTES, file.isWhole() ? FETCHED_SLICE_BYTES : MOST_SLICE_BYTES);
                 slice = file.slice(position, Math.min(wanted, file.size() - position));
                 sliceStart = position;
             }

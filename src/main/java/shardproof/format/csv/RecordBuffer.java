@@ -259,7 +259,7 @@ final class RecordBuffer {
     private static long equalBytes(long word, long pattern) {
         long other = word ^ pattern;
         long equal = ~(((other & LOW_BITS) + LOW_BITS) | other | LOW_BITS);
-        return (equal >>> 7) * GATHER >>> 56;
+        return ((equal >>> 7) * GATHER) >>> 56;
     }
 
     /** Each bit becomes the parity of itself and all lower ones. */

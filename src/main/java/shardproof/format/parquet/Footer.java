@@ -1,6 +1,5 @@
 package shardproof.format.parquet;
 
-import shardproof.format.Signature;
 import static shardproof.format.parquet.Thrift.STOP;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
+import shardproof.format.Signature;
 
 /**
  * A file's footer, found to be unencrypted, within the limits and in agreement with itself. The numbers in the switches
@@ -99,9 +99,7 @@ record Footer(
         }
         int head = size < MAGIC_BYTES ? 0 : file.isWhole() ? file.intAt(0) : PAR1;
         if (head != PAR1) {
-            throw head == PARE
-                    ? new FileFault(Code.FILE_UNSUPPORTED, StoredChunk.ENCRYPTED)
-                    : otherFormat(file);
+            throw head == PARE ? new FileFault(Code.FILE_UNSUPPORTED, StoredChunk.ENCRYPTED) : otherFormat(file);
         }
         if (size < MAGIC_BYTES + TAIL_BYTES || file.intAt(size - MAGIC_BYTES) != PAR1) {
             throw FileFault.damaged("the footer is cut short");
@@ -178,7 +176,8 @@ record Footer(
 
     private static FileFault otherFormat(FileWindow file) {
         String cause = Signature.of(file.content())
-                .map(kind -> "it looks like " + kind + (kind.mayBeCsv() ? "; CSV needs `format: csv` on its side" : ", which is not read"))
+                .map(kind -> "it looks like " + kind
+                        + (kind.mayBeCsv() ? "; CSV needs `format: csv` on its side" : ", which is not read"))
                 .orElse("it does not start with PAR1");
         return new FileFault(Code.FILE_UNSUPPORTED, "not a Parquet file: " + cause);
     }

@@ -1,13 +1,12 @@
 package shardproof.format.parquet;
 
-import shardproof.format.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import shardproof.common.Code;
 import shardproof.format.FileFault;
+import shardproof.format.MemoryBudget;
 import shardproof.format.codec.Codecs;
 import shardproof.row.ColumnVector;
 

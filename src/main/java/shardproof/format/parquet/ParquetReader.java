@@ -1,6 +1,5 @@
 package shardproof.format.parquet;
 
-import shardproof.format.MemoryBudget;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.foreign.MemorySegment;
@@ -14,6 +13,7 @@ import shardproof.common.Code;
 import shardproof.format.FileContent;
 import shardproof.format.FileDescription;
 import shardproof.format.FileFault;
+import shardproof.format.MemoryBudget;
 import shardproof.format.PathValues;
 import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;

@@ -1,6 +1,5 @@
 package shardproof.format.parquet;
 
-import shardproof.format.MemoryBudget;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.format.Flaw;
+import shardproof.format.MemoryBudget;
 import shardproof.format.codec.Codecs;
 
 /** What all columns of one reader share. */

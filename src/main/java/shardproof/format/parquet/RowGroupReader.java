@@ -1,27 +1,22 @@
 package shardproof.format.parquet;
 
-import shardproof.format.BatchColumn;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static shardproof.format.RowReader.BATCH_ROWS;
 
-import com.google.common.primitives.Booleans;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
-import shardproof.common.Code;
+import shardproof.format.BatchColumn;
 import shardproof.format.ColumnValues;
 import shardproof.format.FileFault;
 import shardproof.format.PathValues;
 import shardproof.format.RowReader;
-import shardproof.job.FolderText;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.row.ColumnVector;
-import shardproof.row.Encoding;
 
 /** Cuts row groups into batches, each as long as every column can give at once. */
 final class RowGroupReader implements RowReader.Batch {

@@ -1,11 +1,8 @@
 package shardproof.input.folder;
 
-import shardproof.job.ShardScheme;
-import shardproof.job.CsvDialect;
-import shardproof.job.SideSettings;
+import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
-import java.io.IOException;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import shardproof.format.FileContent;
@@ -14,8 +11,11 @@ import shardproof.input.Input;
 import shardproof.input.RowSource;
 import shardproof.input.Snapshot;
 import shardproof.input.Split;
+import shardproof.job.CsvDialect;
 import shardproof.job.FileRole;
 import shardproof.job.Layout;
+import shardproof.job.ShardScheme;
+import shardproof.job.SideSettings;
 import shardproof.store.Listing;
 import shardproof.store.PathRange;
 import shardproof.store.StoredFile;
@@ -55,7 +55,8 @@ public record FolderInput(Layout layout, Supplier<Listing> listing) implements I
         int owner = layout.ownerOf(file);
         SideSettings side = layout.job().settingsOf(owner);
         Set<String> supplied = new HashSet<>();
-        // The dialect's fields allow for an archive's pattern and a source's origin, but each source file has its own folders.
+        // The dialect's fields allow for an archive's pattern and a source's origin, but each source file has its own
+        // folders.
         if (owner >= 0 && CsvDialect.lacksHeader(side) && layout.classify(file) instanceof FileRole.Data role) {
             supplied.addAll(role.pathValues().keySet());
             if (ShardScheme.originOf(layout.job(), owner) != null) {

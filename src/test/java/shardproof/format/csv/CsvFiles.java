@@ -33,12 +33,15 @@ public final class CsvFiles {
 
     static List<List<String>> read(RowReader reader, byte[] file, ReadOptions options) throws FileFault {
         List<List<String>> rows = new ArrayList<>();
-        reader.readRows(MemorySegment.ofArray(file), options, Map.of(), values -> rows.add(texts(reader.columns(), values)));
+        reader.readRows(
+                MemorySegment.ofArray(file), options, Map.of(), values -> rows.add(texts(reader.columns(), values)));
         return rows;
     }
 
     static List<String> texts(List<Column> columns, List<byte[]> values) {
-        return IntStream.range(0, values.size()).mapToObj(at -> text(columns.get(at), values.get(at))).toList();
+        return IntStream.range(0, values.size())
+                .mapToObj(at -> text(columns.get(at), values.get(at)))
+                .toList();
     }
 
     public static byte[] gzip(byte[] text) {

@@ -33,21 +33,29 @@ class CsvReaderTest {
 
     @Test
     void onlyAnUnquotedFieldIsNull() throws FileFault {
-        assertThat(read("id,body\n1,\n2,\"\"\n3,\\N\n")).containsExactly(asList("1", null), List.of("2", ""), List.of("3", "\\N"));
-        assertThat(read(utf8("id,body\n1,\n2,\\N\n3,\"\\N\"\n"), new CsvDialect(",", true, "\\N", List.of()), Compression.NONE))
+        assertThat(read("id,body\n1,\n2,\"\"\n3,\\N\n"))
+                .containsExactly(asList("1", null), List.of("2", ""), List.of("3", "\\N"));
+        assertThat(read(
+                        utf8("id,body\n1,\n2,\\N\n3,\"\\N\"\n"),
+                        new CsvDialect(",", true, "\\N", List.of()),
+                        Compression.NONE))
                 .containsExactly(List.of("1", ""), asList("2", null), List.of("3", "\\N"));
     }
 
     @Test
     void aMarkBlankLinesAndEitherLineEndMakeNoDifference() throws FileFault {
-        assertThat(read("\ufeff\r\n\"body\",id\r\n\n\" a\r\n\"\"b\\\",1\n\r\n")).containsExactly(List.of("1", " a\r\n\"b\\"));
+        assertThat(read("\ufeff\r\n\"body\",id\r\n\n\" a\r\n\"\"b\\\",1\n\r\n"))
+                .containsExactly(List.of("1", " a\r\n\"b\\"));
         assertThat(read("")).isEmpty();
         assertThat(read("id,body\n")).isEmpty();
     }
 
     @Test
     void aBlankLineIsARowOfAFileWithOneColumn() throws FileFault {
-        assertThat(CsvFiles.read(new CsvReader(COLUMNS.subList(1, 2)), utf8("body\n\na\n\r\n"), CsvFiles.options(CsvDialect.DEFAULT, Compression.NONE)))
+        assertThat(CsvFiles.read(
+                        new CsvReader(COLUMNS.subList(1, 2)),
+                        utf8("body\n\na\n\r\n"),
+                        CsvFiles.options(CsvDialect.DEFAULT, Compression.NONE)))
                 .containsExactly(asList((String) null), List.of("a"), asList((String) null));
     }
 
@@ -60,19 +68,25 @@ class CsvReaderTest {
                 arguments("id,body\n1,secret\r2,b\n", "line 2: a carriage return outside quotes"),
                 arguments("id,body\n\n1,secret\"s\n", "line 3: an unquoted field holds a quote"),
                 arguments("id,body\n1, \"secret\"\n", "with no space around it"),
-                arguments("id,body\n1,\"secret\n2,b\n3,\"c\"\n", "line 4: in the record that begins on line 2, text follows"),
+                arguments(
+                        "id,body\n1,\"secret\n2,b\n3,\"c\"\n",
+                        "line 4: in the record that begins on line 2, text follows"),
                 arguments("id,body\n1,\"a \\\"secret\\\"\"\n", "backslashes"),
                 arguments("id,body\n1,secret\\,b\n", "backslashes"),
                 arguments("id,body\n1,secret,b\n", "line 2: the record has more fields than the 2"),
                 arguments("id,body\n1,a\nsecret\n", "line 3: the record has fewer fields than the 2"),
                 arguments("id;body\n1;secret\n", "delimiter: \";\""),
                 arguments("\"id\"\t\"body\"\n", "delimiter: \"\\t\""),
-                arguments("The secret report\nid,body\n", "line 1: the header lacks 'id', 'body'. If the line is a title"),
+                arguments(
+                        "The secret report\nid,body\n",
+                        "line 1: the header lacks 'id', 'body'. If the line is a title"),
                 arguments("1,secret\n", "header: false"),
                 arguments("id,secret\n", "the header lacks 'body'"),
                 arguments("id,body,more\n", "a column 'more' that the job does not list"),
                 arguments("id,body,id\n", "fields 1 and 3 have the same name"),
-                arguments("id,body\n1,a\nid,body\n", "line 3: column 'id': the value is not an integer. The line repeats"),
+                arguments(
+                        "id,body\n1,a\nid,body\n",
+                        "line 3: column 'id': the value is not an integer. The line repeats"),
                 arguments("id,body\n\\N,secret\n", "csv.nullText"),
                 arguments("id,body\n\"\",secret\n", "never NULL"),
                 arguments("id,body\n007,secret\n", "leading zero"),
@@ -86,42 +100,54 @@ class CsvReaderTest {
     @ParameterizedTest
     @MethodSource("faults")
     void aFaultNamesItsLineAndCauseAndNoValue(String file, String cause) {
-        assertThatThrownBy(() -> read(file)).isInstanceOf(FileFault.class).hasMessageContaining(cause).hasMessageNotContaining("secret");
+        assertThatThrownBy(() -> read(file))
+                .isInstanceOf(FileFault.class)
+                .hasMessageContaining(cause)
+                .hasMessageNotContaining("secret");
     }
 
     @Test
     void otherEncodingsAndUnnamedCompressionAreRefusedByName() {
         String text = "id,body\n1,a\n2,café\n";
-        assertThat(fault(text.getBytes(ISO_8859_1), Compression.NONE)).hasMessageContaining("line 3: the text is not UTF-8");
+        assertThat(fault(text.getBytes(ISO_8859_1), Compression.NONE))
+                .hasMessageContaining("line 3: the text is not UTF-8");
         assertThat(fault(text.getBytes(UTF_16LE), Compression.NONE)).hasMessageContaining("UTF-16");
         assertThat(fault(CsvFiles.gzip(utf8(text)), Compression.NONE)).hasMessageContaining("must end in .gz");
         assertThat(fault(CsvFiles.zstd(utf8(text)), Compression.GZIP)).hasMessageContaining("must end in .zst");
         assertThat(fault(utf8(text), Compression.GZIP)).hasMessageContaining("not compressed so");
-        assertThatThrownBy(() -> read(utf8("\ufeff1,a\n"), BARE, Compression.NONE)).hasMessageContaining("byte order mark");
+        assertThatThrownBy(() -> read(utf8("\ufeff1,a\n"), BARE, Compression.NONE))
+                .hasMessageContaining("byte order mark");
     }
 
     @ParameterizedTest
     @EnumSource(names = {"GZIP", "ZSTD"})
     void everyMemberIsReadAndNoneMayBeCutOrFollowed(Compression compression) throws FileFault {
         byte[] first = CsvFiles.compress(compression, utf8("id,body\n1,a\n"));
-        byte[] file = Bytes.concat(first, CsvFiles.compress(compression, new byte[0]), CsvFiles.compress(compression, utf8("2,b\n")));
+        byte[] file = Bytes.concat(
+                first, CsvFiles.compress(compression, new byte[0]), CsvFiles.compress(compression, utf8("2,b\n")));
         int afterEmpty = first.length + CsvFiles.compress(compression, new byte[0]).length;
         List<List<String>> rows = read(file, CsvDialect.DEFAULT, compression);
 
         assertThat(rows).hasSize(2);
         for (int length = 1; length < file.length; length++) {
             if (length != first.length && length != afterEmpty) {
-                assertThat(fault(Arrays.copyOf(file, length), compression)).as("%d bytes", length).isNotNull();
+                assertThat(fault(Arrays.copyOf(file, length), compression))
+                        .as("%d bytes", length)
+                        .isNotNull();
             }
         }
         for (int more = 1; more < 20; more++) {
-            assertThat(fault(Arrays.copyOf(file, file.length + more), compression)).as("%d zeros", more).isNotNull();
+            assertThat(fault(Arrays.copyOf(file, file.length + more), compression))
+                    .as("%d zeros", more)
+                    .isNotNull();
         }
         for (int bit = 0; bit < file.length * Byte.SIZE; bit++) {
             byte[] flipped = file.clone();
             flipped[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
             if (fault(flipped, compression) == null) {
-                assertThat(read(flipped, CsvDialect.DEFAULT, compression)).as("bit %d", bit).isEqualTo(rows);
+                assertThat(read(flipped, CsvDialect.DEFAULT, compression))
+                        .as("bit %d", bit)
+                        .isEqualTo(rows);
             }
         }
     }
@@ -132,7 +158,8 @@ class CsvReaderTest {
         byte[] file = Bytes.concat(skippable, CsvFiles.zstd(utf8("id,body\n1,a\n")), skippable);
 
         assertThat(read(file, CsvDialect.DEFAULT, Compression.ZSTD)).containsExactly(List.of("1", "a"));
-        assertThat(fault(Arrays.copyOf(file, file.length - 1), Compression.ZSTD)).isNotNull();
+        assertThat(fault(Arrays.copyOf(file, file.length - 1), Compression.ZSTD))
+                .isNotNull();
     }
 
     @ParameterizedTest
@@ -162,7 +189,9 @@ class CsvReaderTest {
         var options = CsvFiles.options(CsvDialect.DEFAULT, Compression.NONE);
         byte[] file = utf8("v\n" + text + "\n");
         if (value == null) {
-            assertThat(catchThrowableOfType(FileFault.class, () -> CsvFiles.read(reader, file, options)).code()).isEqualTo(Code.VALUE_INVALID);
+            assertThat(catchThrowableOfType(FileFault.class, () -> CsvFiles.read(reader, file, options))
+                            .code())
+                    .isEqualTo(Code.VALUE_INVALID);
         } else {
             assertThat(CsvFiles.read(reader, file, options)).containsExactly(List.of(value));
         }
@@ -174,10 +203,12 @@ class CsvReaderTest {
         var budget = new MemoryBudget(32 << 20);
         String body = "a\n".repeat(5 << 20);
 
-        assertThatThrownBy(() -> CsvFiles.read(new CsvReader(COLUMNS, budget), utf8("1,\"" + body + body + "\"\n"), options))
+        assertThatThrownBy(() ->
+                        CsvFiles.read(new CsvReader(COLUMNS, budget), utf8("1,\"" + body + body + "\"\n"), options))
                 .hasMessageContaining("give the worker more memory");
         assertThat(CsvFiles.read(new CsvReader(COLUMNS, budget), utf8("1,\"" + body + "\"\n2,b\n"), options)
-                .equals(List.of(List.of("1", body), List.of("2", "b")))).isTrue();
+                        .equals(List.of(List.of("1", body), List.of("2", "b"))))
+                .isTrue();
     }
 
     private static FileFault fault(byte[] file, Compression compression) {

@@ -1,6 +1,5 @@
 package shardproof.format.parquet;
 
-import shardproof.format.MemoryBudget;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -39,6 +38,7 @@ import shardproof.common.Code;
 import shardproof.common.Jvm;
 import shardproof.format.FileContent;
 import shardproof.format.FileFault;
+import shardproof.format.MemoryBudget;
 import shardproof.format.PathValues;
 import shardproof.format.RowReader;
 import shardproof.format.Tables;

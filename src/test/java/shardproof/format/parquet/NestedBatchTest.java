@@ -1,6 +1,5 @@
 package shardproof.format.parquet;
 
-import shardproof.format.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.format.RowReader.BATCH_ROWS;
 
@@ -12,6 +11,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import shardproof.format.FileContent;
 import shardproof.format.FileFault;
+import shardproof.format.MemoryBudget;
 import shardproof.format.RandomNestedFiles;
 import shardproof.format.ReadOptions;
 import shardproof.format.TestFile;

@@ -1,6 +1,5 @@
 package shardproof.format.parquet;
 
-import shardproof.format.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.foreign.MemorySegment;
@@ -9,6 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.format.FileContent;
 import shardproof.format.FileFault;
+import shardproof.format.MemoryBudget;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
 import shardproof.format.codec.PageStream;

@@ -19,7 +19,8 @@ import shardproof.input.Inputs;
 /** What PostgreSQL's COPY writes, held to the same table as its binary protocol gives it. */
 class PostgresCsvTest extends OnNotes {
     /** Each line has a stored type, the job's type, and values. */
-    private static final List<String[]> TYPES = """
+    private static final List<String[]> TYPES =
+            """
             boolean | bool | true, false
             smallint | int | -32768, 0
             bigint | int | -9223372036854775808, 9223372036854775807
@@ -63,7 +64,8 @@ class PostgresCsvTest extends OnNotes {
             all.zst | NULL '\\N', DELIMITER E'\\t' | {header: false, delimiter: "\\t", nullText: '\\N'}
             """)
     void everyTypeIsReadAsTheTableHoldsIt(String file, String options, String dialect) throws Exception {
-        admin.execute("CREATE TYPE mood AS ENUM ('a,b'); CREATE TABLE types (id serial PRIMARY KEY, %s)".formatted(eachType("c%d %s", 0)));
+        admin.execute("CREATE TYPE mood AS ENUM ('a,b'); CREATE TABLE types (id serial PRIMARY KEY, %s)"
+                .formatted(eachType("c%d %s", 0)));
         for (int column = 0; column < TYPES.size(); column++) {
             String[] type = TYPES.get(column);
             String values = type[0].endsWith("]")
@@ -92,7 +94,11 @@ class PostgresCsvTest extends OnNotes {
         admin.execute("UPDATE types SET c8 = NULL WHERE c8 = ''");
         copy("types", "types/" + file, options);
         admin.execute("UPDATE types SET c8 = '' WHERE id = (SELECT min(id) - 1 FROM types WHERE c8 = ' a ')");
-        assertThat(run("verify", jobFile, "--json").expect(1).json().at("/shards/0/offenders").findValuesAsString("kind"))
+        assertThat(run("verify", jobFile, "--json")
+                        .expect(1)
+                        .json()
+                        .at("/shards/0/offenders")
+                        .findValuesAsString("kind"))
                 .containsExactly("altered");
     }
 
@@ -100,12 +106,18 @@ class PostgresCsvTest extends OnNotes {
     void anExportIsTakenFromInitToAnAuditOfItsBundle() throws Exception {
         admin.execute("CREATE TABLE posts (id int PRIMARY KEY, body text, score real)");
         addPosts("first", 1, 200);
-        Result.run("init", root.resolve("exports"), root.resolve("history"), "--out", jobFile).expect(0);
+        Result.run("init", root.resolve("exports"), root.resolve("history"), "--out", jobFile)
+                .expect(0);
         assertThat(Result.run("plan", jobFile).expect(2).err()).contains("'rows'", "'database'");
-        Files.writeString(jobFile, Files.readString(jobFile)
-                .replace("score: string", "score: float")
-                .replace("source:\n", "source:\n  database: '%s'\n  table: posts\n  units: {score: float32}\n".formatted(address()))
-                .replace("archive:\n", "archive:\n  live: true\n  units: {score: float32}\n"));
+        Files.writeString(
+                jobFile,
+                Files.readString(jobFile)
+                        .replace("score: string", "score: float")
+                        .replace(
+                                "source:\n",
+                                "source:\n  database: '%s'\n  table: posts\n  units: {score: float32}\n"
+                                        .formatted(address()))
+                        .replace("archive:\n", "archive:\n  live: true\n  units: {score: float32}\n"));
         Result.run("plan", jobFile).expect(0);
 
         releaseAndDelete("first");
@@ -123,7 +135,9 @@ class PostgresCsvTest extends OnNotes {
         Result.run("audit", "--bundle", bundle, passphrase).expect(0);
 
         Files.delete(root.resolve("history/first.csv.gz"));
-        Files.writeString(jobFile, Files.readString(jobFile).replaceAll("(?s)archive:\n.*", "archive: {path: history/, live: true}\n"));
+        Files.writeString(
+                jobFile,
+                Files.readString(jobFile).replaceAll("(?s)archive:\n.*", "archive: {path: history/, live: true}\n"));
         Inputs.writeParquet(root.resolve("history/all.parquet"), posts(1, 210) + " WHERE n NOT IN (7, 205)", "");
         run("verify", jobFile).expect(0);
         run("audit", jobFile).expect(0);
@@ -143,11 +157,13 @@ class PostgresCsvTest extends OnNotes {
                 source: {path: exports/, format: csv, database: '%s', table: notes}
                 archive: {path: history/, format: csv}
                 """.formatted(address()));
-        for (String query : List.of("SELECT id, nullif(body, '') AS body FROM notes", "SELECT * FROM notes LIMIT 249")) {
+        for (String query :
+                List.of("SELECT id, nullif(body, '') AS body FROM notes", "SELECT * FROM notes LIMIT 249")) {
             copy("(" + query + ")", "exports/all.csv", "HEADER");
             copy("(" + query + ")", "history/all.csv.gz", "HEADER");
 
-            Result refused = run("verify", jobFile, "--release", "--shards", "0", "--out", script.getParent(), "--sql", "delete");
+            Result refused = run(
+                    "verify", jobFile, "--release", "--shards", "0", "--out", script.getParent(), "--sql", "delete");
             assertThat(refused.exitCode()).isNotZero();
             assertThat(refused.out() + refused.err()).contains("database-differs");
             assertThat(script).doesNotExist();
@@ -155,7 +171,8 @@ class PostgresCsvTest extends OnNotes {
     }
 
     private void releaseAndDelete(String file) throws Exception {
-        run("verify", jobFile, "--release", "--shards", "0", "--out", script.getParent(), "--sql", "delete").expect(0);
+        run("verify", jobFile, "--release", "--shards", "0", "--out", script.getParent(), "--sql", "delete")
+                .expect(0);
         runScript(0);
         Files.delete(root.resolve("exports/" + file + ".csv"));
         assertThat(admin.values("SELECT id FROM posts")).isEmpty();
@@ -176,13 +193,20 @@ class PostgresCsvTest extends OnNotes {
 
     private void copy(String rows, String path, String options) throws Exception {
         var out = new ByteArrayOutputStream();
-        admin.connection().unwrap(PGConnection.class).getCopyAPI().copyOut("COPY %s TO STDOUT (FORMAT csv, %s)".formatted(rows, options), out);
+        admin.connection()
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyOut("COPY %s TO STDOUT (FORMAT csv, %s)".formatted(rows, options), out);
         byte[] text = out.toByteArray();
         Files.createDirectories(root.resolve(path).getParent());
-        Files.write(root.resolve(path), path.endsWith(".gz") ? CsvFiles.gzip(text) : path.endsWith(".zst") ? CsvFiles.zstd(text) : text);
+        Files.write(
+                root.resolve(path),
+                path.endsWith(".gz") ? CsvFiles.gzip(text) : path.endsWith(".zst") ? CsvFiles.zstd(text) : text);
     }
 
     private static String eachType(String pattern, int cell) {
-        return IntStream.range(0, TYPES.size()).mapToObj(at -> pattern.formatted(at, TYPES.get(at)[cell])).collect(Collectors.joining(", "));
+        return IntStream.range(0, TYPES.size())
+                .mapToObj(at -> pattern.formatted(at, TYPES.get(at)[cell]))
+                .collect(Collectors.joining(", "));
     }
 }
