@@ -20,30 +20,35 @@ import jdk.incubator.vector.VectorSpecies;
  * <p>The passes are written out without helpers, since a vector that meets a call which is not inlined goes to the heap.
  */
 final class VectorSnappy extends Snappy {
-    private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_512;
+    /** AVX-512 permutes 64 bytes at once, and AVX2 only 16. */
+    private static final boolean BROAD = ByteVector.SPECIES_PREFERRED.length() >= 64;
+
+    private static final VectorSpecies<Byte> BYTES = BROAD ? ByteVector.SPECIES_512 : ByteVector.SPECIES_128;
     private static final VectorSpecies<Byte> NARROW = ByteVector.SPECIES_256;
-    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_512;
-    private static final int WINDOW_BYTES = 64;
+    private static final VectorSpecies<Integer> INTS = BROAD ? IntVector.SPECIES_512 : IntVector.SPECIES_256;
+    private static final VectorSpecies<Byte> BYTE_PER_INT = BROAD ? ByteVector.SPECIES_128 : ByteVector.SPECIES_64;
+    private static final int WINDOW_BYTES = BYTES.length();
+    private static final int WIDE_BYTES = 64;
     private static final int NARROW_BYTES = 32;
-    private static final int LANES = 16;
+    private static final int LANES = INTS.length();
 
     /** An element takes at least two bytes, and the last vector is stored whole. */
-    private static final int MOST_ELEMENTS = STAGE_BYTES / 2 + WINDOW_BYTES;
+    private static final int MOST_ELEMENTS = STAGE_BYTES / 2 + WIDE_BYTES;
+
+    private static final int ELEMENT_LANES = (int) ((1L << WINDOW_BYTES / 2) - 1);
 
     private static final ByteVector PLACES = bytes(lane -> lane);
     private static final IntVector LANE_NUMBERS = IntVector.zero(INTS).addIndex(1);
 
-    // The input that an element takes, by the low and by the high six bits of its tag. Negative for an unusual one.
+    /** The input that a copy takes, by the low bits of its tag. Negative for an unusual one. */
     private static final ByteVector COPY_STEPS = bytes(low -> (low & 3) == COPY_4 ? Byte.MIN_VALUE : (low & 3) + 1);
-    private static final ByteVector LITERAL_STEPS =
-            bytes(high -> high < SHORT_LITERAL_BYTES ? high + 2 : Byte.MIN_VALUE);
 
-    /** For each offset up to 64, the lanes that repeat so many bytes. */
-    private static final byte[] PATTERNS = new byte[(WINDOW_BYTES + 1) * WINDOW_BYTES];
+    /** For each offset up to a window, the lanes that repeat so many bytes. */
+    private static final byte[] PATTERNS = new byte[(WINDOW_BYTES + 1) * WIDE_BYTES];
 
     static {
-        for (int at = WINDOW_BYTES; at < PATTERNS.length; at++) {
-            PATTERNS[at] = (byte) (at % WINDOW_BYTES % (at / WINDOW_BYTES));
+        for (int at = WIDE_BYTES; at < PATTERNS.length; at++) {
+            PATTERNS[at] = (byte) (at % WIDE_BYTES % (at / WIDE_BYTES));
         }
     }
 
@@ -54,12 +59,12 @@ final class VectorSnappy extends Snappy {
     private final int[] places = new int[2 * MOST_ELEMENTS];
 
     static boolean suitsProcessor() {
-        return ByteVector.SPECIES_PREFERRED.length() >= WINDOW_BYTES;
+        return ByteVector.SPECIES_PREFERRED.length() >= NARROW_BYTES;
     }
 
     @Override
     void decodeStaged() {
-        while (stageEnd - in >= 2 * WINDOW_BYTES) {
+        while (stageEnd - in >= 2 * WIDE_BYTES) {
             int first = in;
             int count = find(array, heads);
             int wide = parse(heads, count, first, places);
@@ -71,7 +76,7 @@ final class VectorSnappy extends Snappy {
             } else {
                 copy(array, places, count);
             }
-            if (stageEnd - in >= 2 * WINDOW_BYTES) {
+            if (stageEnd - in >= 2 * WIDE_BYTES) {
                 decodeOne();
             }
         }
@@ -88,39 +93,46 @@ final class VectorSnappy extends Snappy {
     private int find(byte[] bytes, byte[] found) {
         int count = 0;
         int window = in;
-        int last = stageEnd - 2 * WINDOW_BYTES;
+        int last = stageEnd - 2 * WIDE_BYTES;
         ByteVector entries = ByteVector.zero(BYTES);
         int entry;
         do {
             ByteVector tags = ByteVector.fromArray(BYTES, bytes, window);
-            ByteVector high = tags.reinterpretAsInts().lanewise(LSHR, 2).reinterpretAsBytes();
+            ByteVector high = tags.reinterpretAsInts().lanewise(LSHR, 2).reinterpretAsBytes().and((byte) 0x3f);
+            ByteVector literalSteps = high.add((byte) 2).blend(Byte.MIN_VALUE, high.compare(GE, SHORT_LITERAL_BYTES));
             ByteVector next = tags.selectFrom(COPY_STEPS)
-                    .blend(high.selectFrom(LITERAL_STEPS), tags.and((byte) 3).eq((byte) LITERAL))
+                    .blend(literalSteps, tags.and((byte) 3).eq((byte) LITERAL))
                     .add(PLACES);
             // The window's last element points to itself.
             ByteVector after1 = PLACES.blend(next, next.compare(ULT, (byte) WINDOW_BYTES));
             ByteVector after2 = after1.selectFrom(after1);
             ByteVector after4 = after2.selectFrom(after2);
-            ByteVector after8 = after4.selectFrom(after4);
-            ByteVector after16 = after8.selectFrom(after8);
+            ByteVector after8 = BROAD ? after4.selectFrom(after4) : after4;
+            ByteVector after16 = BROAD ? after8.selectFrom(after8) : after4;
             ByteVector starts = entries.and((byte) (WINDOW_BYTES - 1));
             entries = starts.selectFrom(after16.selectFrom(after16.selectFrom(next)));
             entry = entries.lane(0);
             starts = starts.blend(starts.selectFrom(after1), VectorMask.fromLong(BYTES, 0xaaaa_aaaaL));
             starts = starts.blend(starts.selectFrom(after2), VectorMask.fromLong(BYTES, 0xcccc_ccccL));
             starts = starts.blend(starts.selectFrom(after4), VectorMask.fromLong(BYTES, 0xf0f0_f0f0L));
-            starts = starts.blend(starts.selectFrom(after8), VectorMask.fromLong(BYTES, 0xff00_ff00L));
-            starts = starts.blend(starts.selectFrom(after16), VectorMask.fromLong(BYTES, 0xffff_0000L));
+            if (BROAD) {
+                starts = starts.blend(starts.selectFrom(after8), VectorMask.fromLong(BYTES, 0xff00_ff00L));
+                starts = starts.blend(starts.selectFrom(after16), VectorMask.fromLong(BYTES, 0xffff_0000L));
+            }
             starts.selectFrom(tags).intoArray(found, count);
             starts.selectFrom(ByteVector.fromArray(BYTES, bytes, window + 1)).intoArray(found, MOST_ELEMENTS + count);
             starts.selectFrom(ByteVector.fromArray(BYTES, bytes, window + 2))
                     .intoArray(found, 2 * MOST_ELEMENTS + count);
-            count += Integer.bitCount((int) starts.lt(starts.selectFrom(after1)).toLong());
+            count += Integer.bitCount((int) starts.lt(starts.selectFrom(after1)).toLong() & ELEMENT_LANES);
             if (entry < 0) {
                 break;
             }
             count++;
             window += WINDOW_BYTES;
+            // As a branch, this keeps the next window's loads from waiting for this one.
+            for (int beyond = entry; !BROAD && beyond >= 2 * WINDOW_BYTES; beyond -= WINDOW_BYTES) {
+                window += WINDOW_BYTES;
+            }
         } while (window <= last);
         in = window + (entry & (WINDOW_BYTES - 1));
         return count;
@@ -152,13 +164,15 @@ final class VectorSnappy extends Snappy {
             sums = sums.add(LANE_NUMBERS.sub(1).selectFrom(sums), LANE_NUMBERS.compare(GE, 1));
             sums = sums.add(LANE_NUMBERS.sub(2).selectFrom(sums), LANE_NUMBERS.compare(GE, 2));
             sums = sums.add(LANE_NUMBERS.sub(4).selectFrom(sums), LANE_NUMBERS.compare(GE, 4));
-            sums = sums.add(LANE_NUMBERS.sub(8).selectFrom(sums), LANE_NUMBERS.compare(GE, 8));
+            if (BROAD) {
+                sums = sums.add(LANE_NUMBERS.sub(8).selectFrom(sums), LANE_NUMBERS.compare(GE, 8));
+            }
             IntVector starts = sums.sub(sizes).add(before);
             before += sums.lane(LANES - 1);
             IntVector target = starts.and(0xffff).add(write);
             IntVector source =
                     target.sub(offset).blend(starts.lanewise(LSHR, Short.SIZE).add(first + 1), literal);
-            offset = offset.blend(WINDOW_BYTES, literal);
+            offset = offset.blend(NARROW_BYTES, literal);
             VectorMask<Integer> wide = offset.min(NARROW_BYTES).lt(length);
             wideCount += wide.trueCount();
             // A damaged copy gets a source that fails the array's own bounds check.
@@ -171,7 +185,7 @@ final class VectorSnappy extends Snappy {
 
     private static IntVector widened(byte[] bytes, int at) {
         return (IntVector)
-                ByteVector.fromArray(ByteVector.SPECIES_128, bytes, at).convertShape(ZERO_EXTEND_B2I, INTS, 0);
+                ByteVector.fromArray(BYTE_PER_INT, bytes, at).convertShape(ZERO_EXTEND_B2I, INTS, 0);
     }
 
     private static void copy(byte[] bytes, int[] placed, int count) {
@@ -195,9 +209,18 @@ final class VectorSnappy extends Snappy {
     /** A literal's source lies after its target. */
     private static void copyPattern(byte[] bytes, int source, int target) {
         int period = Math.min((target - source) & Integer.MAX_VALUE, WINDOW_BYTES);
-        ByteVector.fromArray(BYTES, PATTERNS, period * WINDOW_BYTES)
-                .selectFrom(ByteVector.fromArray(BYTES, bytes, source))
-                .intoArray(bytes, target);
+        if (BROAD || period < WINDOW_BYTES) {
+            ByteVector first = ByteVector.fromArray(BYTES, bytes, source);
+            for (int at = 0; at < WIDE_BYTES; at += WINDOW_BYTES) {
+                ByteVector.fromArray(BYTES, PATTERNS, period * WIDE_BYTES + at)
+                        .selectFrom(first)
+                        .intoArray(bytes, target + at);
+            }
+        } else {
+            for (int at = 0; at < WIDE_BYTES; at += WINDOW_BYTES) {
+                ByteVector.fromArray(BYTES, bytes, source + at).intoArray(bytes, target + at);
+            }
+        }
     }
 
     private static ByteVector bytes(IntUnaryOperator byLane) {

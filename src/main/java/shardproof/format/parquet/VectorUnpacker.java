@@ -4,13 +4,14 @@ import static jdk.incubator.vector.VectorOperators.LSHR;
 
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 
-/** Moves the four bytes that hold each of 16 numbers into a lane of its own, and then shifts the number into place. */
+/** Moves the four bytes that hold each of 8 or 16 numbers into a lane of its own, and then shifts the number into place. */
 final class VectorUnpacker implements Unpacker {
-    private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_512;
-    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_512;
-    private static final int LANES = SLACK_VALUES;
+    private static final int LANES = IntVector.SPECIES_PREFERRED.length() >= SLACK_VALUES ? SLACK_VALUES : SLACK_VALUES / 2;
+    private static final VectorSpecies<Integer> INTS = VectorShape.forBitSize(LANES * Integer.SIZE).withLanes(int.class);
+    private static final VectorSpecies<Byte> BYTES = INTS.withLanes(byte.class);
 
     /** A number of this width fits in four bytes, wherever in the first it starts. */
     private static final int MOST_BITS = Integer.SIZE - Byte.SIZE + 1;
