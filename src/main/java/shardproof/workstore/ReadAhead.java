@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import java.util.function.ToLongFunction;
@@ -17,7 +18,8 @@ import shardproof.common.Failures;
 import shardproof.store.Stores;
 
 /**
- * Consumes items in order on the calling thread while later ones are fetched, which hides a remote store's latency.
+ * Consumes items in order on the calling thread while later ones are fetched, which hides a remote store's latency. A
+ * fetched value that never reaches the consumer is closed, if it is a {@link Held}.
  *
  * @param requests the most fetches under way; with 1, no thread is started
  * @param bytes the most fetched and not yet consumed, unless one item is larger
@@ -38,6 +40,12 @@ public record ReadAhead(
 
     public ReadAhead(int requests, long bytes, long firstBytes) {
         this(requests, bytes, firstBytes, null);
+    }
+
+    /** A value that holds memory or disk, which no collection would give back in time. */
+    public interface Held extends AutoCloseable {
+        @Override
+        void close();
     }
 
     public interface Fetch<T, V> {
@@ -116,8 +124,13 @@ public record ReadAhead(
 
         V fetch(T item) throws IOException {
             V value = fetch.apply(item);
-            if (!closed) {
-                arrival.accept(item, value);
+            try {
+                if (!closed) {
+                    arrival.accept(item, value);
+                }
+            } catch (IOException | RuntimeException e) {
+                drop(value);
+                throw e;
             }
             return value;
         }
@@ -141,7 +154,15 @@ public record ReadAhead(
                     && (tasks.isEmpty() || held + size.applyAsLong(items.get(started)) <= allowed)) {
                 T item = items.get(started++);
                 held += size.applyAsLong(item);
-                FutureTask<V> task = new FutureTask<>(() -> fetch(item));
+                FutureTask<V> task = new FutureTask<>(() -> fetch(item)) {
+                    @Override
+                    protected void set(V value) {
+                        super.set(value);
+                        if (isCancelled()) {
+                            drop(value);
+                        }
+                    }
+                };
                 tasks.add(task);
                 Thread.startVirtualThread(task);
             }
@@ -159,7 +180,17 @@ public record ReadAhead(
         @Override
         public void close() {
             closed = true;
-            tasks.forEach(task -> task.cancel(true));
+            for (FutureTask<V> task : tasks) {
+                if (!task.cancel(true) && task.state() == Future.State.SUCCESS) {
+                    drop(task.resultNow());
+                }
+            }
+        }
+
+        private void drop(V value) {
+            if (value instanceof Held unused) {
+                unused.close();
+            }
         }
     }
 

@@ -33,11 +33,18 @@ public final class Jvm {
     /** Runs a class until it ends or its heap is full. Its first argument is the folder, which also takes its log. */
     public static Ended runOnSmallHeap(int heapMegabytes, Class<?> main, Path folder, String... more)
             throws IOException, InterruptedException {
+        return run(
+                List.of("-Xmx" + heapMegabytes + "m", "-XX:+UseSerialGC", "-XX:+ExitOnOutOfMemoryError"),
+                main,
+                folder,
+                more);
+    }
+
+    /** The same with any flags. */
+    public static Ended run(List<String> flags, Class<?> main, Path folder, String... more)
+            throws IOException, InterruptedException {
         Path log = folder.resolve("log");
-        Process process = process(
-                        List.of("-Xmx" + heapMegabytes + "m", "-XX:+UseSerialGC", "-XX:+ExitOnOutOfMemoryError"),
-                        main,
-                        Lists.asList(folder.toString(), more))
+        Process process = process(flags, main, Lists.asList(folder.toString(), more))
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile())
                 .start();

@@ -1,13 +1,17 @@
 package shardproof.workstore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Queues;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -49,6 +53,44 @@ class ReadAheadTest {
     void theWindowDoublesOnceARoundUpToItsBound() throws IOException {
         assertThat(windows(new ReadAhead(64, 12, 2)))
                 .startsWith(2, 4, 4, 8, 8, 8, 8, 12, 12, 12, 12, 12, 12, 12, 12, 12);
+    }
+
+    @Test
+    void aConsumersFailureClosesWhatHasArrivedAndWhatArrivesLater() throws InterruptedException {
+        CountDownLatch begun = new CountDownLatch(4);
+        CountDownLatch arrived = new CountDownLatch(2);
+        CountDownLatch failed = new CountDownLatch(1);
+        BlockingQueue<Integer> closed = new LinkedBlockingQueue<>();
+
+        assertThatThrownBy(() -> new ReadAhead(64, 4)
+                        .<Integer, ReadAhead.Held>forEach(
+                                ITEMS,
+                                _ -> 1,
+                                item -> {
+                                    begun.countDown();
+                                    Uninterruptibles.awaitUninterruptibly(item == 3 ? failed : begun);
+                                    return () -> closed.add(item);
+                                },
+                                (item, _) -> {
+                                    if (item == 2) {
+                                        arrived.countDown();
+                                        throw new IOException("the arrival fails");
+                                    }
+                                    if (item == 1) {
+                                        arrived.countDown();
+                                    }
+                                },
+                                (_, _) -> {
+                                    Uninterruptibles.awaitUninterruptibly(arrived);
+                                    throw new IOException("the consumer fails");
+                                }))
+                .hasMessage("the consumer fails");
+        failed.countDown();
+
+        List<Integer> all = new ArrayList<>();
+        Queues.drain(closed, all, 3, Duration.ofSeconds(30));
+        assertThat(all).containsExactlyInAnyOrder(1, 2, 3);
+        assertThat(closed).isEmpty();
     }
 
     @Test

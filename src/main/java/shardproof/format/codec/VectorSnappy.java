@@ -98,7 +98,10 @@ final class VectorSnappy extends Snappy {
         int entry;
         do {
             ByteVector tags = ByteVector.fromArray(BYTES, bytes, window);
-            ByteVector high = tags.reinterpretAsInts().lanewise(LSHR, 2).reinterpretAsBytes().and((byte) 0x3f);
+            ByteVector high = tags.reinterpretAsInts()
+                    .lanewise(LSHR, 2)
+                    .reinterpretAsBytes()
+                    .and((byte) 0x3f);
             ByteVector literalSteps = high.add((byte) 2).blend(Byte.MIN_VALUE, high.compare(GE, SHORT_LITERAL_BYTES));
             ByteVector next = tags.selectFrom(COPY_STEPS)
                     .blend(literalSteps, tags.and((byte) 3).eq((byte) LITERAL))
@@ -184,8 +187,7 @@ final class VectorSnappy extends Snappy {
     }
 
     private static IntVector widened(byte[] bytes, int at) {
-        return (IntVector)
-                ByteVector.fromArray(BYTE_PER_INT, bytes, at).convertShape(ZERO_EXTEND_B2I, INTS, 0);
+        return (IntVector) ByteVector.fromArray(BYTE_PER_INT, bytes, at).convertShape(ZERO_EXTEND_B2I, INTS, 0);
     }
 
     private static void copy(byte[] bytes, int[] placed, int count) {

@@ -9,8 +9,10 @@ import jdk.incubator.vector.VectorSpecies;
 
 /** Moves the four bytes that hold each of 8 or 16 numbers into a lane of its own, and then shifts the number into place. */
 final class VectorUnpacker implements Unpacker {
-    private static final int LANES = IntVector.SPECIES_PREFERRED.length() >= SLACK_VALUES ? SLACK_VALUES : SLACK_VALUES / 2;
-    private static final VectorSpecies<Integer> INTS = VectorShape.forBitSize(LANES * Integer.SIZE).withLanes(int.class);
+    private static final int LANES =
+            IntVector.SPECIES_PREFERRED.length() >= SLACK_VALUES ? SLACK_VALUES : SLACK_VALUES / 2;
+    private static final VectorSpecies<Integer> INTS =
+            VectorShape.forBitSize(LANES * Integer.SIZE).withLanes(int.class);
     private static final VectorSpecies<Byte> BYTES = INTS.withLanes(byte.class);
 
     /** A number of this width fits in four bytes, wherever in the first it starts. */

@@ -305,9 +305,22 @@ public final class InputReader {
 
         private Buffers.Buffer readPart(long offset, long mostBytes) throws IOException {
             Buffers.Buffer part = buffers.take(Math.min(mostBytes, file.size() - offset));
-            context.store.read(file, offset, part.bytes());
+            try {
+                context.store.read(file, offset, part.bytes());
+            } catch (IOException | RuntimeException e) {
+                part.close();
+                throw e;
+            }
             bytesFetched.add(part.bytes().byteSize());
             return part;
+        }
+    }
+
+    /** An item's file, unless the worker had begun to leave before its fetch. */
+    private record Turn(Optional<Fetched> begun) implements ReadAhead.Held {
+        @Override
+        public void close() {
+            begun.ifPresent(Fetched::close);
         }
     }
 
@@ -382,19 +395,19 @@ public final class InputReader {
                     item -> files.apply(item).size(),
                     item -> {
                         if (stopped.getAsBoolean()) {
-                            return Optional.<Fetched>empty();
+                            return new Turn(Optional.empty());
                         }
                         if (careful) {
                             begin(files.apply(item));
                         }
-                        return Optional.of(fetch(files.apply(item), confirmed, witness, buffers));
+                        return new Turn(Optional.of(fetch(files.apply(item), confirmed, witness, buffers)));
                     },
-                    (_, begun) -> begun.map(fetched -> fetched.finding).ifPresent(witness::tell),
-                    (item, begun) -> {
-                        if (begun.isEmpty()) {
+                    (_, turn) -> turn.begun.map(fetched -> fetched.finding).ifPresent(witness::tell),
+                    (item, turn) -> {
+                        if (turn.begun.isEmpty()) {
                             return;
                         }
-                        try (Fetched fetched = begun.get()) {
+                        try (Fetched fetched = turn.begun.get()) {
                             if (!careful) {
                                 begin(fetched.file());
                             }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import shardproof.workstore.ReadAhead;
 
 /**
  * Private room for input, so that the bytes that are checksummed are the bytes that are parsed. It is reused memory up
@@ -20,7 +21,7 @@ public final class Buffers {
     private final long memoryLimitBytes;
 
     /** Room that is given back by closing it. */
-    public record Buffer(MemorySegment bytes, Runnable release) implements AutoCloseable {
+    public record Buffer(MemorySegment bytes, Runnable release) implements ReadAhead.Held {
         @Override
         public void close() {
             release.run();
@@ -42,6 +43,8 @@ public final class Buffers {
 
         /** One large buffer at a time may be any idle one that has room, since fresh memory is slow to touch. */
         private final Semaphore oversized = new Semaphore(1);
+
+        private volatile boolean closed;
 
         public Buffer take(long size) throws IOException {
             MemorySegment last = kept.getAndSet(null);
@@ -65,11 +68,18 @@ public final class Buffers {
 
         @Override
         public void close() {
+            closed = true;
             giveBack(kept.getAndSet(null));
         }
 
         private Buffer lend(MemorySegment memory, long size) {
-            return new Buffer(memory.asSlice(0, size), () -> giveBack(kept.getAndSet(memory)));
+            return new Buffer(memory.asSlice(0, size), () -> {
+                giveBack(kept.getAndSet(memory));
+                // A fetch can outlive the task that has failed.
+                if (closed) {
+                    close();
+                }
+            });
         }
     }
 

@@ -44,6 +44,22 @@ class BuffersTest {
     }
 
     @Test
+    void aBufferThatOutlivesItsTaskReturnsToThePool(@TempDir Path folder) throws IOException {
+        Set<Long> addresses = new HashSet<>();
+        for (int task = 0; task < 40; task++) {
+            Buffers.Buffer late;
+            try (Buffers.Lender lender = new Buffers(folder, 64 * MIB).new Lender()) {
+                late = lender.take(4 * MIB);
+            }
+            addresses.add(late.bytes().address());
+            late.close();
+        }
+
+        // Other tests draw on the same pool.
+        assertThat(addresses).hasSizeLessThan(10);
+    }
+
+    @Test
     void onlyOneOfATasksBuffersIsLargerThanItNeedsToBe(@TempDir Path folder) throws IOException {
         try (Buffers.Lender lender = new Buffers(folder, 64 * MIB).new Lender()) {
             List<MemorySegment> large = List.of(DirectMemory.SHARED.take(16 * MIB), DirectMemory.SHARED.take(16 * MIB));
