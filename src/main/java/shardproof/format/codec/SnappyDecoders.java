@@ -38,7 +38,7 @@ final class SnappyDecoders {
                 }
                 elements.writeBytes(literal);
             } else {
-                int offset = 1 + random.nextInt(Math.min(produced, 1 << 15));
+                int offset = 1 + random.nextInt(Math.min(produced, count % 100 == 1 ? 24 : 1 << 15));
                 elements.writeBytes(
                         new byte[] {(byte) (((length - 1) << 2) | Snappy.COPY_2), (byte) offset, (byte) (offset >> 8)});
             }

@@ -35,7 +35,8 @@ final class VectorSnappy extends Snappy {
     /** An element takes at least two bytes, and the last vector is stored whole. */
     private static final int MOST_ELEMENTS = STAGE_BYTES / 2 + WIDE_BYTES;
 
-    private static final int ELEMENT_LANES = (int) ((1L << WINDOW_BYTES / 2) - 1);
+    /** A bit for each element that a window can hold. */
+    private static final int ELEMENT_LANES = -1 >>> (Integer.SIZE - WINDOW_BYTES / 2);
 
     private static final ByteVector PLACES = bytes(lane -> lane);
     private static final IntVector LANE_NUMBERS = IntVector.zero(INTS).addIndex(1);
@@ -88,7 +89,8 @@ final class VectorSnappy extends Snappy {
     /**
      * Collects elements up to an unusual one or the stage's end, and returns their number. Nobody knows where an element
      * starts before the one before it is read, so each byte of a window is taken for a tag, and points to the next tag.
-     * Pointer jumping then gives the 2nd, 4th, 8th and 16th successor of each, and lane n composes them into the nth.
+     * Pointer jumping then gives the 2nd, 4th, 8th and 16th successor of each, and lane n composes them into the nth. A
+     * window of 16 bytes needs none beyond the 4th.
      */
     private int find(byte[] bytes, byte[] found) {
         int count = 0;
