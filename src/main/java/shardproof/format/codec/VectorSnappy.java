@@ -3,6 +3,7 @@ package shardproof.format.codec;
 import static jdk.incubator.vector.VectorOperators.GE;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.UGE;
 import static jdk.incubator.vector.VectorOperators.ULT;
 import static jdk.incubator.vector.VectorOperators.ZERO_EXTEND_B2I;
 
@@ -41,8 +42,10 @@ final class VectorSnappy extends Snappy {
     private static final ByteVector PLACES = bytes(lane -> lane);
     private static final IntVector LANE_NUMBERS = IntVector.zero(INTS).addIndex(1);
 
-    /** The input that a copy takes, by the low bits of its tag. Negative for an unusual one. */
+    // The input that an element takes, by the low and by the high six bits of its tag. Negative for an unusual one.
     private static final ByteVector COPY_STEPS = bytes(low -> (low & 3) == COPY_4 ? Byte.MIN_VALUE : (low & 3) + 1);
+    private static final ByteVector LITERAL_STEPS =
+            bytes(high -> high < SHORT_LITERAL_BYTES ? high + 2 : Byte.MIN_VALUE);
 
     /** For each offset up to a window, the lanes that repeat so many bytes. */
     private static final byte[] PATTERNS = new byte[(WINDOW_BYTES + 1) * WIDE_BYTES];
@@ -100,11 +103,11 @@ final class VectorSnappy extends Snappy {
         int entry;
         do {
             ByteVector tags = ByteVector.fromArray(BYTES, bytes, window);
-            ByteVector high = tags.reinterpretAsInts()
-                    .lanewise(LSHR, 2)
-                    .reinterpretAsBytes()
-                    .and((byte) 0x3f);
-            ByteVector literalSteps = high.add((byte) 2).blend(Byte.MIN_VALUE, high.compare(GE, SHORT_LITERAL_BYTES));
+            ByteVector high = tags.reinterpretAsInts().lanewise(LSHR, 2).reinterpretAsBytes();
+            ByteVector literalSteps = BROAD
+                    ? high.selectFrom(LITERAL_STEPS)
+                    : high.and((byte) 0x3f).add((byte) 2).blend(Byte.MIN_VALUE, tags.compare(UGE, (byte)
+                            (SHORT_LITERAL_BYTES << 2)));
             ByteVector next = tags.selectFrom(COPY_STEPS)
                     .blend(literalSteps, tags.and((byte) 3).eq((byte) LITERAL))
                     .add(PLACES);
