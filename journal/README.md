@@ -85,6 +85,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [A repair costs its own files: inherited scans, not inventories](inherited-scans.md)
 - [A file is not read again for a range that it cannot touch](skipping-files.md)
 - [One catalog for each archive](catalog.md)
+- [Late rows cost what they hold](late-rows.md)
 - [Unmapped tenants, other months' folders, and `map`](rows-that-no-shard-has.md)
 - [Reports that said what was not so](false-reports.md)
 - [Ledger format 7](ledger-format-7.md)

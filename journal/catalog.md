@@ -93,7 +93,6 @@ With two jobs of ten million files and 150 live shards, it took one round and 13
 
 ## What is left
 
-- **Top-ups** still search old files for new keys. They need an extent of the key, which no record has.
 - **A gate writes no segment,** and a new file is read by each gate until its own job has proved it.
 - **A pick by keys, or under earlier terms,** reads every file. So does a gate while the other job's plain audit is under way.
 - **`EarlierScans` still keeps its own index** of segments, and `SharedListing` and `OtherJobs` are not replaced. `SumListed` and `SumTenants` remain for the files that the catalog cannot answer.

@@ -84,3 +84,4 @@ It was left so. Only an idle worker makes a copy, and to scale the patience by t
 
 **Top-ups still read old files.** The first guess was that the archive's key index could spare them. But `TopUpStage` reads the shard's keys without that index on purpose, since no source vouches for it any more.
 And the index mistakes one absent key in 45,000 for a present one, so a million later keys match every row group. Each file needs a confirmed extent of its keys, as range jobs have for their column.
+[It has one now](late-rows.md).

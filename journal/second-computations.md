@@ -31,6 +31,8 @@ That replaces the doubled join of a top-up, which repeated only the last step.
 **The price is a read of the key columns of every archive file with rows of the shard,** where a top-up used to read only the later rows' row groups. Shards share that read, and a remote file
 over 8 MB is fetched in blocks. A first verification does none of this.
 
+[That read is gone again](late-rows.md), since the index now vouches for itself.
+
 A factor that stays flipped could spoil two reads alike. So a second read checks its scanner's factors after each file, and a scanner that fails any check is thrown away.
 It used to go back to the pool, and repeat its error in each later task.
 

@@ -6,12 +6,14 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import shardproof.workstore.Block;
+import shardproof.workstore.Ref;
 import shardproof.workstore.Scratch;
 
 /**
@@ -23,7 +25,7 @@ public final class ArchiveIndex extends KeyIndex {
     private final Map<Integer, Packer> shards = new TreeMap<>();
     private int[] starts = new int[0];
 
-    /** How a segment of {@code rows} rows is laid out: their number, the buckets' bits, and then each row's low bytes. */
+    /** How a segment of {@code rows} rows is laid out: their number, the sum of the bits that it drops, the buckets' bits, and then each row's low bytes. */
     private record Shape(int rows, int lowBytes) {
         /** A row group of several shards is asked for the keys of all, so it gets a byte more. */
         static Shape of(int rows, int shard) {
@@ -38,10 +40,23 @@ public final class ArchiveIndex extends KeyIndex {
             return lowBytes * Byte.SIZE;
         }
 
+        int droppedBits() {
+            return Long.SIZE - bucketBits() - lowBits();
+        }
+
         int unaryBytes() {
             return Math.ceilDiv(rows + (1 << bucketBits()), Byte.SIZE);
         }
     }
+
+    /**
+     * A segment's rows.
+     *
+     * @param all each row's fingerprint, with only the bits of {@code mask}
+     * @param droppedSum the sum of their other bits
+     */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Prefixes(long[] all, long mask, long droppedSum) {}
 
     /** Finds ascending buckets in the unary bits, where a zero ends each bucket. */
     private static final class Buckets {
@@ -83,17 +98,41 @@ public final class ArchiveIndex extends KeyIndex {
         long[] keys = wanted.keysOf(block.id());
         for (Segment segment = new Segment(block.content()); keys.length > 0 && segment.next(); ) {
             Shape shape = Shape.of(segment.payload.getInt(), block.id());
+            Packer.take(segment.payload, Long.BYTES);
             for (int left = countMatches(segment.payload, shape, keys); left > 0; left--) {
                 found.accept(segment.place());
             }
         }
     }
 
+    /** Hands over the blocks from the least of some shards to the greatest. */
+    static void forEach(Scratch scratch, List<Ref> runs, Set<Integer> shards, Consumer<Block> sink) throws IOException {
+        for (Scratch.Index run : scratch.open(runs)) {
+            run.forEach(Collections.min(shards), Collections.max(shards), PIECE_BYTES, sink);
+        }
+    }
+
+    static Prefixes prefixes(ByteBuffer payload, int shard) {
+        Shape shape = Shape.of(payload.getInt(), shard);
+        long droppedSum = payload.getLong();
+        int unaryAt = payload.position();
+        BitSet unary = BitSet.valueOf(payload.slice(unaryAt, shape.unaryBytes()));
+        long[] all = new long[shape.rows()];
+        for (int rank = 0, bit = -1; rank < all.length; rank++) {
+            bit = unary.nextSetBit(bit + 1);
+            all[rank] = ((long) (bit - rank) << shape.lowBits() | low(payload, unaryAt, shape, rank))
+                    << shape.droppedBits();
+        }
+        return new Prefixes(all, -1L << shape.droppedBits(), droppedSum);
+    }
+
     @Override
     void encode(Place place, int shard, long[] fingerprints, int size) {
         Shape shape = Shape.of(size, shard);
         int payloadBytes = shape.unaryBytes() + size * shape.lowBytes();
-        ByteBuffer room = begin(shard, place, Integer.BYTES + payloadBytes).putInt(size);
+        ByteBuffer room = begin(shard, place, Integer.BYTES + Long.BYTES + payloadBytes)
+                .putInt(size)
+                .putLong(sum(fingerprints, size, ~(-1L << shape.droppedBits())));
         int buckets = 1 << shape.bucketBits();
         starts = starts.length <= buckets ? new int[buckets + 1] : starts;
         Arrays.fill(starts, 0, buckets + 1, 0);
@@ -118,6 +157,14 @@ public final class ArchiveIndex extends KeyIndex {
         return blocks;
     }
 
+    private static long sum(long[] fingerprints, int size, long mask) {
+        long sum = 0;
+        for (int row = 0; row < size; row++) {
+            sum += fingerprints[row] & mask;
+        }
+        return sum;
+    }
+
     private void count(long[] fingerprints, int size, int bucketBits) {
         for (int row = 0; row < size; row++) {
             // Two shifts, since one of 64 would do nothing.
@@ -130,7 +177,7 @@ public final class ArchiveIndex extends KeyIndex {
         int lowBytes = shape.lowBytes();
         int lowBits = shape.lowBits();
         int lowsAt = unaryAt + shape.unaryBytes();
-        int shift = Long.SIZE - shape.bucketBits() - lowBits;
+        int shift = shape.droppedBits();
         for (int row = 0; row < shape.rows(); row++) {
             long prefix = fingerprints[row] >>> shift;
             int bucket = (int) (prefix >>> lowBits);

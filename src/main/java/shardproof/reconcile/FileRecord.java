@@ -31,6 +31,7 @@ import shardproof.workstore.Scratch;
  * @param keySums a word for each of those shards: what the file has added to its {@link Summary#keySum}
  * @param sums the digest of its rows in each of those shards, or nothing if a row is misplaced
  * @param tenants the same by tenant, if {@link FileTenants} has kept up
+ * @param keyExtent an archive file's stored {@link KeyExtent}
  * @param misplaced the first of its misplaced keys
  * @param deferredFault a fault that kept no row from being compared
  * @param warnings what misleads some engine, but refuses nothing
@@ -42,6 +43,7 @@ public record FileRecord(
         ByteBuffer keySums,
         ByteBuffer sums,
         ByteBuffer tenants,
+        ByteBuffer keyExtent,
         FileCells cells,
         BlockChecksums checksums,
         List<MisplacedKey> misplaced,
@@ -56,6 +58,7 @@ public record FileRecord(
                 serial,
                 sound,
                 List.of(),
+                ByteBuffer.allocate(0),
                 ByteBuffer.allocate(0),
                 ByteBuffer.allocate(0),
                 ByteBuffer.allocate(0),
@@ -76,6 +79,7 @@ public record FileRecord(
                 ByteBuffer.allocate(0),
                 ByteBuffer.allocate(0),
                 ByteBuffer.allocate(0),
+                ByteBuffer.allocate(0),
                 FileCells.EMPTY,
                 checksums,
                 List.of(),
@@ -92,6 +96,7 @@ public record FileRecord(
                 keySums,
                 sums,
                 tenants,
+                keyExtent,
                 cells,
                 checksums,
                 misplaced,
@@ -108,6 +113,7 @@ public record FileRecord(
                 keySums,
                 sums,
                 tenants,
+                keyExtent,
                 cells,
                 checksums,
                 misplaced,
@@ -137,7 +143,7 @@ public record FileRecord(
         writeList(records, out, file -> {
             out.count(file.serial).count(file.sound ? 1 : 0);
             writeList(file.shards, out, shard -> out.count(shard));
-            out.sized(file.keySums).sized(file.sums).sized(file.tenants);
+            out.sized(file.keySums).sized(file.sums).sized(file.tenants).sized(file.keyExtent);
             out.count(file.cells.detail().ordinal()).sized(file.cells.stored());
             out.sized(file.checksums.stored());
             writeList(file.misplaced, out, key -> key.write(out));
@@ -160,6 +166,7 @@ public record FileRecord(
                         Packer.readInt(in),
                         Packer.readInt(in) == 1,
                         readList(in, () -> Packer.readInt(in)),
+                        Packer.readSized(in),
                         Packer.readSized(in),
                         Packer.readSized(in),
                         Packer.readSized(in),

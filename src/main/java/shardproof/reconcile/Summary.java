@@ -69,6 +69,7 @@ public final class Summary {
     private final @Nullable SpareDigests spare;
     private final BitSet fileShards = new BitSet();
     private final Set<MisplacedKey> fileMisplaced = new LinkedHashSet<>();
+    private final KeyExtent.Finder fileKeys = new KeyExtent.Finder();
     private @Nullable FileTenants fileTenants;
     private boolean fileHasMisplaced;
     private int misplacedRoom = MOST_MISPLACED_KEYS;
@@ -152,7 +153,7 @@ public final class Summary {
         return Math.min(3 * storedBytes + 2 * digests, MOST_SHARD_BYTES);
     }
 
-    /** Has each file's record split its rows by this column of the key, as far as that is cheap. */
+    /** Has each file's record keep the extent of its keys, and split its rows by this column of the key as far as that is cheap. */
     public void splitByTenant(int keyColumn) {
         fileTenants = new FileTenants(keyColumn);
     }
@@ -173,6 +174,7 @@ public final class Summary {
         digests.add(batch);
         if (fileTenants != null) {
             fileTenants.add(batch);
+            fileKeys.add(batch);
         }
         int[] cells = batch.cells();
         long[] hashes = batch.hashes();
@@ -239,6 +241,7 @@ public final class Summary {
                 keySums.content(),
                 sums.content(),
                 fileTenants == null ? ByteBuffer.allocate(0) : fileTenants.endFile(),
+                fileKeys.endFile(),
                 cells,
                 checksums,
                 List.copyOf(fileMisplaced),

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static shardproof.format.RowReader.BATCH_ROWS;
 
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.format.ColumnValues;
 import shardproof.format.FileFault;
@@ -148,6 +149,22 @@ final class PlacedRows implements RowBatch {
             column.entries().encode(column.indexes()[numbers[row]], encoder);
         }
         return encoder.toByteArray();
+    }
+
+    @Override
+    public List<ColumnValues> keyColumns() {
+        return Arrays.asList(key);
+    }
+
+    @Override
+    public long[] keyWords(int row) {
+        long[] words = new long[2 * key.length];
+        for (int column = 0; column < key.length; column++) {
+            int entry = key[column].indexes()[numbers[row]];
+            words[2 * column] = key[column].entries().firstWords()[entry];
+            words[2 * column + 1] = key[column].entries().secondWords()[entry];
+        }
+        return words;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package shardproof.scan;
 
+import java.util.List;
+import shardproof.format.ColumnValues;
 import shardproof.row.PackedKey;
 
 /** Consecutive rows of one file, hashed and placed. It is valid only during the call that hands it over. */
@@ -51,6 +53,16 @@ public interface RowBatch {
 
     /** The canonical encoding of the row's key. */
     byte[] key(int row);
+
+    /** The key's columns, for these rows and for any that were left out beside them. */
+    default List<ColumnValues> keyColumns() {
+        return List.of();
+    }
+
+    /** The first two words of the row's value in each of the {@link #keyColumns}. */
+    default long[] keyWords(int row) {
+        return new long[0];
+    }
 
     /** Replaces {@code out} by the row's key. */
     void packKey(int row, PackedKey out);

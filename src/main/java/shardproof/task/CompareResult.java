@@ -71,6 +71,11 @@ public sealed interface CompareResult extends Result {
     record Later(Digest rows, List<Ref> index) implements CompareResult {
         public static final Later NONE = new Later(Digest.EMPTY, List.of());
 
+        @Override
+        public Stream<String> objects() {
+            return index.stream().map(Ref::sha256);
+        }
+
         public SourceKeys keys() {
             return new SourceKeys(index, rows.count());
         }

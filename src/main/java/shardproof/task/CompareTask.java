@@ -2,6 +2,7 @@ package shardproof.task;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import shardproof.manifest.Page;
 import shardproof.reconcile.Join.Input;
@@ -60,6 +61,16 @@ public sealed interface CompareTask<R extends Result> extends Task<R> {
     @JsonTypeName("sum-later")
     record SumLater(int shard, List<Stored> scans, List<Page> released, List<String> unread)
             implements CompareTask<CompareResult.Later> {}
+
+    /** Reads the files that {@code later} adds up, and stores their keys as {@code reconcile.LaterKeys}, in place of an index. */
+    @JsonTypeName("list-later")
+    record ListLater(SumLater later, long rows)
+            implements CompareTask<CompareResult.Later>, Kept<CompareResult.Later> {}
+
+    /** Adds up at least those rows of some of the archive's scans that have one of the {@code keys}, which are by shard. */
+    @JsonTypeName("find-later")
+    record FindLater(List<Stored> scans, Map<Integer, List<Ref>> keys)
+            implements CompareTask<ProofSums>, Kept<ProofSums> {}
 
     /** Stores the leads that ask for these keys, or for all of the shard's if they are null. */
     @JsonTypeName("name-keys")

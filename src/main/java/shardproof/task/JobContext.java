@@ -29,7 +29,7 @@ public record JobContext(
         boolean formerMeanings,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keyStolen) {
     /** Differs between any two builds that could give a kept task different results. */
-    public static final String RESULTS = Json.sha256("tasks 9", ReaderVersion.CURRENT, RowScanner.ALGORITHMS);
+    public static final String RESULTS = Json.sha256("tasks 10", ReaderVersion.CURRENT, RowScanner.ALGORITHMS);
 
     /** Differs between any two builds of which one could not work for the other. */
     public static final String SOFTWARE = Json.sha256("protocol 10", RESULTS);

@@ -39,6 +39,7 @@ public record ServerLoad(SourceDatabase database, long rows) {
         return switch (any) {
             case ScanTask.Scan task -> new ServerLoad(database, task.chunk().bytes() / BYTES_PER_ROW);
             case CompareTask.Extract task -> new ServerLoad(database, task.bytes() / BYTES_PER_ROW);
+            case CompareTask.ListLater task -> new ServerLoad(database, task.rows());
             case OffenderTask.ReadBuckets task -> new ServerLoad(database, task.bytes() / BYTES_PER_ROW);
             case ErasureTask.SumSelected task ->
                 new ServerLoad(database, task.scans().size() * sliceRows);

@@ -11,6 +11,7 @@ import static shardproof.reconcile.Verdict.VERIFIED;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -108,6 +109,30 @@ class SingleErrorTest extends OnErasures {
         assertHasErred();
     }
 
+    /** The scan of the owed rows has lost its index, has it twice, or has one wrong bit in each extent of its keys. */
+    @ParameterizedTest
+    @CsvSource({"lost, 1", "lost, 4", "doubled, 1", "doubled, 4", "extent, 1", "extent, 4"})
+    void aWrongCatalogChangesNoTopUp(String error, int lateId) throws IOException {
+        releaseAll();
+        addLate(lateId);
+        err(1, ARCHIVE_SCAN, (assignment, context, beforeFile) -> {
+            Report report = TaskRunner.run(assignment, context, beforeFile);
+            var scanned = (ScanResult.Scanned) report.result();
+            if (error.equals("extent")) {
+                return withRecords(report, context, SingleErrorTest::withAnotherTenant);
+            }
+            ObjectNode scan = Json.MAPPER.valueToTree(scanned);
+            scan.set(
+                    "index",
+                    Json.MAPPER.valueToTree(Collections.nCopies(
+                            error.equals("lost") ? 0 : 2, scanned.index().getFirst())));
+            return with(report, Json.MAPPER.treeToValue(scan, Result.class));
+        });
+
+        assertThat(code(site.verify(), 1)).isEqualTo(lateId == 1 ? Code.RELEASED_ROWS_AT_RISK : null);
+        assertHasErred();
+    }
+
     @ParameterizedTest
     @CsvSource({"false, 1", "false, 4", "true, 1", "true, 4"})
     void aSearchThatMissesTheRepeatPassesNoTopUp(boolean accepted, int lateId) throws IOException {
@@ -196,18 +221,11 @@ class SingleErrorTest extends OnErasures {
     @Test
     void aWrongExtentSkipsNoFile() throws IOException {
         site.write(archive(1), Row.range(1, 1, 4));
-        err(1, ARCHIVE_SCAN, (assignment, context, beforeFile) -> {
-            Report report = TaskRunner.run(assignment, context, beforeFile);
-            Scratch scratch = context.newStores().scratch();
-            Scratch.Index summary = scratch.open(((ScanResult.Scanned) report.result()).summary());
-            List<Block> blocks = new ArrayList<>(summary.read(0, Integer.MAX_VALUE));
-            blocks.addFirst(FileRecord.block(FileRecord.read(summary).stream()
-                    .map(SingleErrorTest::endingAtItsLeast)
-                    .toList()));
-            ObjectNode scan = Json.MAPPER.valueToTree(report.result());
-            scan.set("summary", Json.MAPPER.valueToTree(scratch.put(blocks)));
-            return with(report, Json.MAPPER.treeToValue(scan, Result.class));
-        });
+        err(
+                1,
+                ARCHIVE_SCAN,
+                (assignment, context, beforeFile) -> withRecords(
+                        TaskRunner.run(assignment, context, beforeFile), context, SingleErrorTest::endingAtItsLeast));
         verifyFirstWave();
 
         assertThat(verdicts(site.verifyAs(LATER_WAVE))).containsExactly(VERIFIED, MISMATCH, VERIFIED);
@@ -431,6 +449,26 @@ class SingleErrorTest extends OnErasures {
                 }
             }));
         };
+    }
+
+    private static Report withRecords(Report report, TaskContext context, UnaryOperator<FileRecord> change)
+            throws IOException {
+        Scratch scratch = context.newStores().scratch();
+        Scratch.Index summary = scratch.open(((ScanResult.Scanned) report.result()).summary());
+        List<Block> blocks = new ArrayList<>(summary.read(0, Integer.MAX_VALUE));
+        blocks.addFirst(
+                FileRecord.block(FileRecord.read(summary).stream().map(change).toList()));
+        ObjectNode scan = Json.MAPPER.valueToTree(report.result());
+        scan.set("summary", Json.MAPPER.valueToTree(scratch.put(blocks)));
+        return with(report, Json.MAPPER.treeToValue(scan, Result.class));
+    }
+
+    /** The stored extent's second byte is its least tenant. A file of three rows has owed ones. */
+    private static FileRecord withAnotherTenant(FileRecord file) {
+        if (file.digests().orElseThrow().values().stream().anyMatch(rows -> rows.count() == 3)) {
+            file.keyExtent().put(1, (byte) (file.keyExtent().get(1) ^ 64));
+        }
+        return file;
     }
 
     private static FileRecord endingAtItsLeast(FileRecord file) {

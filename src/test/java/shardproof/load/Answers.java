@@ -181,7 +181,13 @@ record Answers(
             case CompareTask.Compare task -> compared(task);
             case CompareTask.Collect task ->
                 new CompareResult.Collected(ref(task, 0, task.leads().size()));
-            case ProofTask _, ScanTask.Reread _, CompareTask.Decode _, CompareTask.SumLater _, CompareTask.NameKeys _ ->
+            case ProofTask _,
+                    ScanTask.Reread _,
+                    CompareTask.Decode _,
+                    CompareTask.SumLater _,
+                    CompareTask.ListLater _,
+                    CompareTask.FindLater _,
+                    CompareTask.NameKeys _ ->
                 throw new UnsupportedOperationException(
                         "the load's archive is not audited or topped up, and its tables clear");
             case ListingTask.ResolveTable _, ListingTask.PlanTable _ ->

@@ -254,8 +254,12 @@ record Costs(Answers answers, double compression) {
                     CustodyTask.FindFile _,
                     CustodyTask.Unlinked _ -> Cost.UNKNOWN;
             case CompareTask.Collect task -> onObjects(2L * task.leads().size(), 0);
-            case ScanTask.Reread _, CompareTask.Decode _, CompareTask.SumLater _, CompareTask.NameKeys _ ->
-                Cost.UNKNOWN;
+            case ScanTask.Reread _,
+                    CompareTask.Decode _,
+                    CompareTask.SumLater _,
+                    CompareTask.ListLater _,
+                    CompareTask.FindLater _,
+                    CompareTask.NameKeys _ -> Cost.UNKNOWN;
             case CompareTask.Pack task ->
                 onObjects(1L + task.objects().size(), 2L * PACK_BYTES).over(task.whole() ? 1 : compression);
             case CompareTask.Join task

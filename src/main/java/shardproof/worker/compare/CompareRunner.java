@@ -21,6 +21,8 @@ public final class CompareRunner {
             case CompareTask.Extract task -> secondRead.extract(task);
             case CompareTask.CountCollisions task -> secondRead.countCollisions(task);
             case CompareTask.SumLater task -> new LaterRows(context, stores, reader).sum(task);
+            case CompareTask.ListLater task -> new LaterRows(context, stores, reader).list(task.later());
+            case CompareTask.FindLater task -> new LaterSearch(context, stores, reader, task).run();
             case CompareTask.NameKeys task -> new LaterRows(context, stores, reader).name(task);
             case CompareTask.CheckUnique task -> reconciliations.checkUnique(task);
             case CompareTask.Regroup task -> reconciliations.regroup(task);

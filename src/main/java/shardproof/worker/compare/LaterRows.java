@@ -7,14 +7,17 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import shardproof.job.FileRole;
 import shardproof.manifest.FileEntry;
 import shardproof.manifest.Page;
 import shardproof.manifest.Span;
 import shardproof.reconcile.Digest;
+import shardproof.reconcile.LaterKeys;
 import shardproof.reconcile.Leads;
 import shardproof.reconcile.SourceIndex;
 import shardproof.reconcile.Summary;
+import shardproof.reconcile.Tally;
 import shardproof.scan.RowBatch;
 import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
@@ -33,19 +36,23 @@ record LaterRows(TaskContext context, TaskStores stores, InputReader reader) {
     CompareResult.Later sum(CompareTask.SumLater task) throws IOException {
         CompareResult.Later sum = CompareResult.Later.NONE;
         for (Task.Stored scan : task.scans()) {
-            List<Target> all = Target.all(context, stores, List.of(scan), null).stream()
-                    .filter(target -> target.scanned().entry().rows() > 0)
-                    .toList();
-            Set<FileEntry> released = releasedAmong(all, task.released());
-            List<Target> later = all.stream()
-                    .filter(target ->
-                            !released.contains(target.scanned().entry()) || hasInFolders(target, task.unread()))
-                    .toList();
+            List<Target> all = filesWithRows(scan);
+            List<Target> later = laterAmong(all, task);
             if (!later.isEmpty()) {
-                sum = sum.plus(later.size() == all.size() ? asScanned(scan, task.shard()) : read(later));
+                sum = sum.plus(later.size() == all.size() ? asScanned(scan, task.shard()) : index(later));
             }
         }
         return sum;
+    }
+
+    CompareResult.Later list(CompareTask.SumLater task) throws IOException {
+        var keys = new LaterKeys.Writer(
+                stores.scratch(), context.job.key().indexOf(context.job.shardColumn()), context.budgetBytes / 2);
+        Digest rows = Digest.EMPTY;
+        for (Task.Stored scan : task.scans()) {
+            rows = rows.plus(read(laterAmong(filesWithRows(scan), task), _ -> (_, batch) -> keys.add(batch)));
+        }
+        return new CompareResult.Later(rows, keys.finish());
     }
 
     CompareResult.NewLeads name(CompareTask.NameKeys task) throws IOException {
@@ -57,6 +64,19 @@ record LaterRows(TaskContext context, TaskStores stores, InputReader reader) {
                         List.of())
                 : task.keys().leads(stores.scratch(), task.shard());
         return new CompareResult.NewLeads(leads.store(stores.scratch()));
+    }
+
+    private List<Target> filesWithRows(Task.Stored scan) throws IOException {
+        return Target.all(context, stores, List.of(scan), null).stream()
+                .filter(target -> target.scanned().entry().rows() > 0)
+                .toList();
+    }
+
+    private List<Target> laterAmong(List<Target> files, CompareTask.SumLater task) throws IOException {
+        Set<FileEntry> released = releasedAmong(files, task.released());
+        return files.stream()
+                .filter(target -> !released.contains(target.scanned().entry()) || hasInFolders(target, task.unread()))
+                .toList();
     }
 
     /** A lost page covers nothing, which can only make a top-up fail. */
@@ -87,25 +107,27 @@ record LaterRows(TaskContext context, TaskStores stores, InputReader reader) {
         return new CompareResult.Later(summary.digestOf(shard), scan.index());
     }
 
-    private CompareResult.Later read(List<Target> files) throws IOException {
+    private CompareResult.Later index(List<Target> files) throws IOException {
         var index = new SourceIndex(stores.scratch(), context.budgetBytes / 2);
+        Digest rows = read(
+                files,
+                file -> (thread, batch) ->
+                        index.add(thread, file.scanned().record().serial(), batch));
+        return new CompareResult.Later(rows, index.finish());
+    }
+
+    /** Hands each file's rows to its sink, and returns the digest of all. */
+    private Digest read(List<Target> files, Function<Target, FileParser.Sink> sinks) throws IOException {
         Digest[] rows = {Digest.EMPTY};
         try (FileParser parser = new FileParser(context, (_, _) -> true)) {
-            new SecondRead(context, stores, reader)
-                    .read(
-                            files,
-                            (target, open, role) -> parser.parse(
-                                    open.apply(role), target.mostHelpers(), role, null, (thread, batch) -> {
-                                        index.add(
-                                                thread,
-                                                target.scanned().record().serial(),
-                                                batch);
-                                        for (int row = 0; row < batch.size(); row++) {
-                                            rows[0] = rows[0].plus(new Digest(
-                                                    1, batch.hashes()[2 * row + 1], batch.hashes()[2 * row]));
-                                        }
-                                    }));
+            new SecondRead(context, stores, reader).read(files, (target, open, role) -> {
+                FileParser.Sink sink = sinks.apply(target);
+                parser.parse(open.apply(role), target.mostHelpers(), role, null, (thread, batch) -> {
+                    sink.accept(thread, batch);
+                    rows[0] = rows[0].plus(Tally.digestOf(batch, 0, batch.size()));
+                });
+            });
         }
-        return new CompareResult.Later(rows[0], index.finish());
+        return rows[0];
     }
 }

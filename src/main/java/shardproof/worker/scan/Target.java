@@ -80,6 +80,15 @@ public record Target(
         return targets;
     }
 
+    /** The same file, of which only these row groups are to be parsed. */
+    public Target inRowGroups(BitSet groups) {
+        return new Target(
+                page,
+                scanned,
+                split,
+                HashMultiset.create(groups.stream().boxed().toList()));
+    }
+
     /** As the store knows it. */
     public StoredFile file() {
         return split.file();
@@ -90,8 +99,7 @@ public record Target(
     }
 
     /** Null for all. */
-    @Nullable
-    BitSet rowGroups() {
+    public @Nullable BitSet rowGroups() {
         if (wantedRows == null) {
             return null;
         }

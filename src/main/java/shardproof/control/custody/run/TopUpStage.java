@@ -14,12 +14,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.control.custody.proof.ArchiveProofs;
 import shardproof.control.custody.proof.BaseSearch;
 import shardproof.control.custody.proof.ErasedRows;
-import shardproof.control.custody.proof.RereadRows;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.scans.ScanStage;
@@ -28,15 +26,12 @@ import shardproof.control.verify.CompareStage;
 import shardproof.control.verify.DrillDown;
 import shardproof.control.verify.ShardComparison;
 import shardproof.ledger.JobState;
-import shardproof.manifest.Page;
-import shardproof.manifest.Span;
 import shardproof.reconcile.Attempt;
 import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Offender;
 import shardproof.rules.Release;
 import shardproof.rules.RemainingSource;
-import shardproof.rules.Rereading;
 import shardproof.rules.TopUp;
 import shardproof.rules.custody.AdviceRule;
 import shardproof.rules.custody.OpenErasures;
@@ -44,7 +39,6 @@ import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.TopUpRule;
 import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
-import shardproof.task.ProofSums;
 import shardproof.task.SelectedSums;
 
 /** Gathers the facts for the {@link TopUpRule}, for the shards that owe rows and whose sides differ. */
@@ -62,6 +56,7 @@ final class TopUpStage {
     private final Session session;
     private final JobState job;
     private final TopUpRule rule;
+    private final LaterFiles laterFiles;
     private final OpenErasures erasures;
     private final Supplier<ErasedRows> erasedRows;
 
@@ -99,11 +94,12 @@ final class TopUpStage {
             return new Candidate(found, later, parts, false);
         }
 
-        /** The search of the source has shown whether the later keys repeat among themselves. */
-        boolean isConfirmedBy(ProofSums withLaterKeys) {
-            return namesKeys()
-                    && found.facts().comparison().repeats() == 0
-                    && withLaterKeys.give(found.shard(), later.rows());
+        /** Whether only a later key in the base could still stop it. The source's search shows if they repeat among themselves. */
+        boolean needsOnlyNewKeys() {
+            return fits()
+                    && uniqueKeys
+                    && topUp().erased() == null
+                    && found.facts().comparison().repeats() == 0;
         }
 
         boolean needsJoin() {
@@ -115,6 +111,7 @@ final class TopUpStage {
         this.sides = sides;
         this.stage = stage;
         session = sides.session();
+        laterFiles = new LaterFiles(sides);
         job = sides.listing().state();
         rule = new TopUpRule(job.custody(), job.terms(), job.context().hashKey());
         erasures = session.ledger.openErasures(job);
@@ -140,13 +137,45 @@ final class TopUpStage {
                                 return null;
                             });
                 })
-                .thenCompose(summed -> Futures.inTurn(searches(candidates.values()), search -> join(search, compared)));
+                .thenCompose(summed -> passNewKeys(candidates.values(), compared))
+                .thenCompose(others -> Futures.inTurn(searches(others), search -> join(search, compared)));
+    }
+
+    /** Passes the candidates whose later keys are all new to the archive, and returns those that a join must decide. */
+    private CompletableFuture<List<Candidate>> passNewKeys(
+            Collection<Candidate> all, Map<Integer, CompletableFuture<ShardComparison>> compared) {
+        List<LaterFiles.Rows> fitting = all.stream()
+                .filter(Candidate::needsOnlyNewKeys)
+                .map(each -> new LaterFiles.Rows(each.found(), each.later().rows()))
+                .toList();
+        if (fitting.isEmpty()) {
+            return completedFuture(List.copyOf(all));
+        }
+        Map<Integer, CompletableFuture<Boolean>> answers =
+                laterFiles.haveNewKeys(fitting, stage.archive().join());
+        return Futures.each(all, each -> {
+                    int shard = each.found().shard();
+                    return answers.getOrDefault(shard, completedFuture(false)).handle((passed, failure) -> {
+                        if (failure != null) {
+                            compared.put(shard, CompletableFuture.failedFuture(failure));
+                        } else if (passed) {
+                            compared.put(
+                                    shard,
+                                    completedFuture(stage.asTopUp(
+                                            each.found(),
+                                            each.topUp(),
+                                            each.later().keys())));
+                        }
+                        return Optional.of(each).filter(_ -> failure == null && !passed);
+                    });
+                })
+                .thenApply(left -> left.stream().flatMap(Optional::stream).toList());
     }
 
     private CompletableFuture<Candidate> candidate(ShardComparison found) {
         Comparison compared = found.facts().comparison();
         Release last = job.shard(found.shard()).release();
-        return later(found).thenCompose(later -> {
+        return laterFiles.sum(found).thenCompose(later -> {
             boolean contradicted = last != null
                     && TopUpRule.contradicts(
                             last,
@@ -212,43 +241,6 @@ final class TopUpStage {
                         .orElse(bySlices));
     }
 
-    private CompletableFuture<CompareResult.Later> later(ShardComparison found) {
-        int shard = found.shard();
-        ScanStage.Scans scans = found.source().scans();
-        List<Release> releases = TopUpRule.covering(job.shard(shard));
-        if (pagesBeside(scans, releases).isEmpty()) {
-            return completedFuture(
-                    new CompareResult.Later(found.facts().comparison().source(), scans.index()));
-        }
-        List<String> unread = releases.stream()
-                .flatMap(release -> Rereading.unreadInFolders(release, session.job).stream())
-                .distinct()
-                .toList();
-        return sides.failures()
-                .all(scans.batches(sides.listing().bytes()).stream()
-                        .map(batch -> session.scans.watchSecondRead(
-                                shard,
-                                session.run(new CompareTask.SumLater(
-                                        shard, batch.stored(), pagesBeside(batch, releases), unread))))
-                        .toList())
-                .thenApply(parts -> parts.stream().reduce(CompareResult.Later.NONE, CompareResult.Later::plus));
-    }
-
-    /** The released pages that may list a file of the scans, which are in the order of their paths. */
-    private static List<Page> pagesBeside(ScanStage.Scans scans, List<Release> releases) {
-        List<Page> own = scans.pages();
-        if (own.isEmpty()) {
-            return List.of();
-        }
-        Span all = new Span(
-                "", 0, own.getFirst().span().first(), own.getLast().span().last());
-        return releases.stream()
-                .flatMap(release -> release.source().pages().stream())
-                .filter(page -> page.span().mayOverlap(all))
-                .distinct()
-                .toList();
-    }
-
     /** Shards share a search of the archive for as long as their keys fit into one. */
     private static List<List<Candidate>> searches(Collection<Candidate> candidates) {
         List<List<Candidate>> searches = new ArrayList<>();
@@ -266,20 +258,20 @@ final class TopUpStage {
         return searches;
     }
 
-    /** Completes, never with a failure, once each shard's comparison has ended. */
+    /**
+     * Completes, never with a failure, once each shard's comparison has ended. The owed rows have no source that could vouch for a
+     * join, or for the key index that has guided it. So a shard passes only if all its keys are then read and joined anew.
+     */
     private CompletableFuture<Void> join(
             List<Candidate> search, Map<Integer, CompletableFuture<ShardComparison>> compared) {
         return join(sides, search, compared)
-                .thenCompose(passed -> unconfirmed(passed)
-                        .thenCompose(doubted -> join(
-                                sides.again(),
-                                doubted.stream().map(Candidate::withAllKeys).toList(),
-                                compared))
-                        .exceptionally(failure -> {
-                            passed.forEach(each ->
-                                    compared.put(each.found().shard(), CompletableFuture.failedFuture(failure)));
-                            return List.of();
-                        }))
+                .thenCompose(passed -> join(
+                        sides.again(),
+                        passed.stream()
+                                .filter(each -> each.sought() > 0)
+                                .map(Candidate::withAllKeys)
+                                .toList(),
+                        compared))
                 .thenRun(() -> {});
     }
 
@@ -299,25 +291,6 @@ final class TopUpStage {
                             .filter(_ -> failure == null && found.facts().topUp() != null));
                 })
                 .thenApply(all -> all.stream().flatMap(Optional::stream).toList());
-    }
-
-    /**
-     * The owed rows have no source that could vouch for a join, or for the key index that has guided it. So the archive's keys
-     * are read without the index, and the rows with later keys must be just the later rows. Returns the shards for which
-     * that shows nothing, and whose keys must all be joined anew.
-     */
-    private CompletableFuture<List<Candidate>> unconfirmed(List<Candidate> passed) {
-        List<Candidate> named = passed.stream()
-                .filter(each -> each.namesKeys() && each.sought() > 0)
-                .toList();
-        return new RereadRows(sides, stage.archive().join())
-                .withKeys(named.stream()
-                        .collect(Collectors.toMap(
-                                each -> each.found().shard(),
-                                each -> each.later().keys())))
-                .thenApply(picked -> passed.stream()
-                        .filter(each -> each.sought() > 0 && !each.isConfirmedBy(picked))
-                        .toList());
     }
 
     /** Where the digests fit, only repeats are sought, so the source is left out of the join. */
@@ -355,9 +328,14 @@ final class TopUpStage {
                 .limit(KEYS_IN_REASON)
                 .map(offender -> offender.key() + " is " + offender.kind().label())
                 .toList();
+        // The later keys that are sound may have filled the list.
+        long twice = outcome.totals().getOrDefault(Offender.Kind.DUPLICATE, 0L);
+        String unnamed = twice > 0
+                ? "the archive has a duplicate of " + twice + " of its keys"
+                : "the archive's other rows are not exactly the owed ones";
         return "it is no top-up, since "
                 + (keys.isEmpty()
-                        ? "the archive's other rows are not exactly the owed ones"
+                        ? unnamed
                         : String.join(", ", keys)
                                 + ", so add any missing row to the archive, but overwrite none, since a released row may have the same key"
                                 + (AdviceRule.hasErased(job.custody())
