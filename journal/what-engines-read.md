@@ -71,7 +71,7 @@ In 0.9.0, a table's file is refused as `read-back` in these cases. The table sto
 | A NULL in place of a list or map of structs, which is read as an empty one | pyiceberg | Keep the column as JSON text on both sides. |
 | No values for a partition that is zero, false or empty, or for a default that is a date, time or `float`, or lies in a NULL struct | pyiceberg | Have Spark rewrite it. |
 | A struct in a list or map that has since gained or lost a field | delta-rs | Have Spark rewrite it. |
-| UUIDs on both sides of `8000…` beside their bounds, by which a `DELETE` drops rows that it does not select | Spark | Turn off the column's statistics, and have Spark rewrite it. |
+| UUIDs with bounds or a partition in the table, [by which](bugs/uuid-range-drops-a-file.md) a `DELETE` drops rows that it does not select | Spark | Turn off the column's statistics, and have Spark rewrite it. |
 | A partition by a negative decimal in Delta, or in Iceberg by a `fixed`, or by a `double` that a deletion would round | One each | Partition by another column. |
 | A Delta partition value that is not spelt as one of its type, such as `1.5` for two decimal places | delta-rs, and often Spark | Have Spark insert the rows anew, and then write a checkpoint. |
 | A Delta partition outside the years 1 to 9999 | delta-rs | Keep such values in a column of text. |

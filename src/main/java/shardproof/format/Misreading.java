@@ -51,6 +51,11 @@ public enum Misreading {
             "Set the table's properties write.metadata.metrics.column.NAME=counts and"
                     + " write.parquet.stats-enabled.column.NAME=false, and have Spark rewrite the file",
             SPARK),
+    UUID_RANGE(
+            "the table has bounds or partitions of these UUIDs, and a DELETE by a range compares them as signed numbers",
+            "Set the table's properties write.metadata.metrics.column.NAME=counts and"
+                    + " write.parquet.stats-enabled.column.NAME=false, partition by it only in buckets, and have Spark rewrite the file",
+            SPARK),
     BOUNDED_NAN(
             "it holds NaN, which lies above its greatest value",
             "Have Spark rewrite the file, or write it without statistics for this column (in a Delta table, first leave it out of the property delta.dataSkippingStatsColumns)",
@@ -161,6 +166,7 @@ public enum Misreading {
     private static final Set<Misreading> OF_FILTERS = EnumSet.of(
             SKIPPED_DAY,
             SIGNED_UUID,
+            UUID_RANGE,
             BOUNDED_NAN,
             BOUND_IS_NO_NUMBER,
             REUSED_NAME,
@@ -171,9 +177,9 @@ public enum Misreading {
 
     /**
      * A full read is right despite these, but a deletion damages rows that it does not select: Spark drops whole files by the
-     * bounds, and pyiceberg stores the rounded partitions in the manifests that it rewrites.
+     * table's bounds or partitions, whichever half of all UUIDs they lie in, and pyiceberg stores the rounded partitions in the manifests that it rewrites.
      */
-    private static final Set<Misreading> OF_DELETIONS = EnumSet.of(SIGNED_UUID, DOUBLE_PARTITION);
+    private static final Set<Misreading> OF_DELETIONS = EnumSet.of(UUID_RANGE, DOUBLE_PARTITION);
 
     private static final class Cure {
         static final String LOAD =

@@ -208,6 +208,7 @@ final class DataFileFacts {
         DataFile file = entry.file;
         Type type = table.schema().findType(id);
         ByteBuffer lower = get(entry.lower, id);
+        ByteBuffer upper = get(entry.upper, id);
         if (lower != null
                 && lower.remaining() == Integer.BYTES
                 && (type.typeId() == Type.TypeID.TIMESTAMP || type.typeId() == Type.TypeID.TIMESTAMP_NANO)) {
@@ -218,6 +219,10 @@ final class DataFileFacts {
         }
         if (isNarrow(type, lower)) {
             entry.flaws.add(new Flaw(names.getFirst(), Misreading.NARROW_BOUNDS));
+        }
+        // Spark drops no file by the bounds of a struct's field.
+        if (type.typeId() == Type.TypeID.UUID && names.size() == 1 && (lower != null || upper != null)) {
+            entry.flaws.add(new Flaw(names.getFirst(), Misreading.UUID_RANGE));
         }
         List<FieldClaim.Partition> partitions = new ArrayList<>();
         PartitionSpec spec = entry.spec;
@@ -232,13 +237,15 @@ final class DataFileFacts {
                     entry.flaws.add(new Flaw(names.getFirst(), Misreading.DOUBLE_PARTITION));
                 } else if (value != null && result.typeId() == Type.TypeID.FIXED) {
                     entry.flaws.add(new Flaw(names.getFirst(), Misreading.FIXED_PARTITION));
+                } else if (value != null && result.typeId() == Type.TypeID.UUID) {
+                    entry.flaws.add(new Flaw(names.getFirst(), Misreading.UUID_RANGE));
                 }
             }
         }
         return new FieldClaim(
                 names,
                 IcebergValues.bound(type, lower, entry.encoder),
-                IcebergValues.bound(type, get(entry.upper, id), entry.encoder),
+                IcebergValues.bound(type, upper, entry.encoder),
                 get(file.valueCounts(), id),
                 get(file.nullValueCounts(), id),
                 get(file.nanValueCounts(), id),

@@ -20,7 +20,6 @@ import shardproof.format.FileFault;
 import shardproof.format.Flaw;
 import shardproof.format.Misreading;
 import shardproof.format.TableField;
-import shardproof.job.QueryEngine;
 import shardproof.job.TableSettings;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
@@ -79,7 +78,6 @@ final class ClaimCheck implements ColumnCheck {
             TableField top,
             FieldClaim claim,
             TableFile file,
-            List<QueryEngine> readers,
             BiFunction<TableField, String, UnaryOperator<byte[]>> transforms) {
         this.column = column;
         this.claim = claim;
@@ -104,7 +102,6 @@ final class ClaimCheck implements ColumnCheck {
         claimsOnlyNulls = values != null && values.equals(claim.nulls());
         claimsOnlyNans = values != null && values.equals(claim.nans());
         onlyBounds = places.length == 0
-                && !(type == ColumnType.UUID && Misreading.SIGNED_UUID.misleads(readers))
                 && !claimsOnlyNulls
                 && !claimsOnlyNans
                 && (partitions.isEmpty() || boundsLieInPartitions());

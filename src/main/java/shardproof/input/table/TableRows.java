@@ -175,7 +175,7 @@ final class TableRows implements RowSource {
             Column column = columns.get(index);
             if (readsAsTheTable(column, options)) {
                 for (FieldClaim claim : claimsOf(column)) {
-                    ofClaims.add(new ClaimCheck(index, fieldOf(column), claim, file, readers, transforms));
+                    ofClaims.add(new ClaimCheck(index, fieldOf(column), claim, file, transforms));
                 }
                 if (DeclaredCheck.isNeeded(fieldOf(column))) {
                     checks.add(new DeclaredCheck(index, binding.fields().get(index), readers));

@@ -1,5 +1,7 @@
 package shardproof.input.iceberg;
 
+import java.util.function.IntFunction;
+import shardproof.format.Flaw;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -69,6 +71,7 @@ import shardproof.store.StoredFile;
 
 /** Tables whose data files are sound, and whose metadata would make an engine show other rows. */
 class IcebergTrapsTest {
+    private static final String UUID_TAIL = "0000000-0000-4000-8000-000000000000";
     private static final String ROWS =
             "SELECT i AS id, CASE WHEN i < 3 THEN 'b' || i END AS body FROM range(1, 4) t(i)";
     private static final List<String> ALL = List.of("1|b1", "2|b2", "3|NULL");
@@ -431,23 +434,55 @@ class IcebergTrapsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void uuidBoundsByWhichADeletionWouldDropTheFileAreRefused(boolean compared) throws Exception {
+    @CsvSource({"true, 7", "false, 7", "true, 8", "false, 8", "true, 1"})
+    void uuidBoundsByWhichADeletionWouldDropTheFileAreRefused(boolean compared, int firstDigit) throws Exception {
         var schema = new Schema(optional(1, "id", Types.LongType.get()), optional(2, "body", Types.UUIDType.get()));
         iceberg = new IcebergFolder(folder, 2, schema, PartitionSpec.unpartitioned());
         job = compared
                 ? Inputs.job(folder, "id int", "body uuid")
                 : Inputs.withArchive(
                         Inputs.job(folder, "id int"), new SideSettings(null, Map.of(), List.of("body"), List.of()));
-        iceberg.append(iceberg.write(
-                "SELECT n AS id, (n || '0000000-0000-4000-8000-000000000000')::UUID AS body FROM range(7, 9) t(n)",
-                IDS,
-                2));
+        iceberg.append(iceberg.write(twoUuids(firstDigit), IDS, 2).withMetrics(boundsOfTwoUuids(firstDigit)));
 
-        assertThatThrownBy(this::rows).hasMessageContaining("ordered as signed");
+        assertThatThrownBy(this::rows).hasMessageContaining("as signed numbers");
         assertThat(refusal()).isEqualTo(READ_BACK);
         job = Inputs.inTable(job, TableSettings.Format.ICEBERG, List.of(QueryEngine.SPARK));
         assertThat(rows()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 7, 8})
+    void uuidsWhoseBoundsAreOnlyInTheFooterPassAndAtMostWarn(int firstDigit) throws Exception {
+        var schema = new Schema(optional(1, "id", Types.LongType.get()), optional(2, "body", Types.UUIDType.get()));
+        iceberg = new IcebergFolder(folder, 2, schema, PartitionSpec.unpartitioned());
+        job = Inputs.job(folder, "id int", "body uuid");
+        iceberg.append(iceberg.write(twoUuids(firstDigit), IDS, 2));
+
+        assertThat(rows()).hasSize(2);
+        assertThat(new Inputs(job, Inputs.LOCAL).warnings(IcebergFolder.input(job)))
+                .isEqualTo(firstDigit == 7 ? Set.of(Misreading.SIGNED_UUID) : Set.of());
+    }
+
+    @Test
+    void aPartitionOfOneUuidIsRefused() throws Exception {
+        var schema = new Schema(optional(1, "id", Types.LongType.get()), optional(2, "body", Types.UUIDType.get()));
+        iceberg = new IcebergFolder(
+                folder, 2, schema, PartitionSpec.builderFor(schema).identity("body").build());
+        job = Inputs.job(folder, "id int", "body uuid");
+        iceberg.append(iceberg.write(twoUuids(9) + " LIMIT 1", IDS, 1).withPartitionPath("body=9" + UUID_TAIL));
+
+        assertThatThrownBy(this::rows).hasMessageContaining("as signed numbers");
+    }
+
+    private static String twoUuids(int firstDigit) {
+        return "SELECT n AS id, (printf('%%x', n) || '%s')::UUID AS body FROM range(%d, %d) t(n)"
+                .formatted(UUID_TAIL, firstDigit, firstDigit + 2);
+    }
+
+    private static Metrics boundsOfTwoUuids(int firstDigit) {
+        IntFunction<Map<Integer, ByteBuffer>> bound =
+                digit -> Map.of(2, Conversions.toByteBuffer(Types.UUIDType.get(), UUID.fromString(digit + UUID_TAIL)));
+        return new Metrics(2L, null, null, null, null, bound.apply(firstDigit), bound.apply(firstDigit + 1));
     }
 
     @Test
@@ -586,7 +621,7 @@ class IcebergTrapsTest {
                 .hour("moment")
                 .build();
         iceberg = new IcebergFolder(folder, 3, schema, spec);
-        job = Inputs.job(folder, "id uuid", "clock time", "moment timestamp");
+        job = Inputs.inTable(Inputs.job(folder, "id uuid", "clock time", "moment timestamp"), TableSettings.Format.ICEBERG, List.of(QueryEngine.SPARK));
         // The specification gives the hashes of these two values: 1488055340 and -662762989.
         String id = "f79c3e09-677c-4bbd-a479-3f349cb785e7";
         String query =
