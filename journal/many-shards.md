@@ -55,7 +55,7 @@ A job of under 512 shards has no batches. If a batch has any trouble but an outa
 ## Transfers
 
 Objects that are named by their hashes need no ledger, so a follower now reads and writes them itself, in batches of about 4 MB. The leader takes over if a follower fails or takes 15 s.
-A follower answers only while it knows a leader, since it might otherwise have missed a revocation, and while it [sees that leader's work store](bugs/follower-without-work-store.md). The client could have gone to the work store directly, but operators have no keys for it.
+A follower answers only while it knows a leader, since it might otherwise have missed a revocation, and keeps objects only if [that leader sees its writes](bugs/follower-on-a-stale-work-store.md). The client could have gone to the work store directly, but operators have no keys for it.
 
 A key index travels in pieces of 4 MB, each checked against the run's index before it leaves. At a restore the pieces wait in the work store, because each may come through another node,
 and the last one joins them in a temporary file. So the limits of 64 MB a run, and of 1 GiB each for keys and for erasures' lists, are gone. A run whose size an old version has not recorded is still left out.

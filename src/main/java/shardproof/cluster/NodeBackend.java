@@ -23,7 +23,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Api;
-import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.Service;
 import shardproof.cluster.access.PeerRevocations;
@@ -135,25 +134,34 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
         return leaderClients.getUnchecked(caller).reporting(answeredIn);
     }
 
-    /** A node that is cut off or catching up may not know of a revocation. One that lags may not know a job, or its present scratch. */
+    /**
+     * A node that is cut off or catching up may not know of a revocation. One that lags may not know a job, or its present scratch.
+     * It may also see another work store than the leader, so only the leader can say that an object is lost.
+     */
     @Override
-    public <R> Optional<R> transfer(Request.Transfer<R> request) {
-        if (health().state() != NodeHealth.State.FOLLOWER
-                || !trustsPeers()
-                || (request instanceof Request.ExportKeys keys && ledger.find(keys.name()) == null)
-                || !sharesLeadersWorkStore()) {
-            return Optional.empty();
-        }
-        return Optional.of(new Transfers(store, config.work(), ledger).answer(request))
-                .filter(reply -> !(reply instanceof Reply.Content piece && piece.bytes().length == 0));
+    public <R> Optional<R> transfer(Request.Transfer<R> request, Token caller) {
+        boolean answers = health().state() == NodeHealth.State.FOLLOWER
+                && trustsPeers()
+                && switch (request) {
+                    case Request.ExportNodes _ -> true;
+                    case Request.ExportKeys keys -> ledger.find(keys.name()) != null;
+                    case Request.ImportNode _, Request.ImportNodes _, Request.ImportKeys _ -> leaderSeesWrites(caller);
+                };
+        return answers
+                ? Optional.of(new Transfers(store, config.work(), ledger).answer(request))
+                        .filter(reply -> !Transfers.reportsLoss(reply))
+                : Optional.empty();
     }
 
-    /** Otherwise a node without its mount would keep a restore's evidence where no other finds it. */
-    private boolean sharesLeadersWorkStore() {
-        return Optional.ofNullable(replica)
-                .flatMap(ReplicatedLog::leader)
-                .filter(leader -> WorkStoreCheck.hasStartedOn(store, config.work(), leader))
-                .isPresent();
+    /** Otherwise a node on a copy, or without its mount, would keep a restore's evidence where no other finds it. */
+    private boolean leaderSeesWrites(Token caller) {
+        Api leader = leader(caller, _ -> {});
+        try {
+            return new EvidenceStore(store, config.work())
+                    .probe(name -> !Transfers.reportsLoss(leader.call(new Request.ExportNodes(List.of(name)))));
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     @Override

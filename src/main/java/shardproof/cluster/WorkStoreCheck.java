@@ -31,16 +31,6 @@ final class WorkStoreCheck {
         return new EvidenceStore(store, workFolder).markFolder() + node + ".started";
     }
 
-    /** False after a wipe too, and if the store does not answer. */
-    static boolean hasStartedOn(Store store, String workFolder, String node) {
-        try {
-            var _ = store.read(startFile(store, workFolder, node));
-            return true;
-        } catch (IOException e) {
-            return false;
-        }
-    }
-
     static void requireWritable(Store store, String path) {
         var write = new FutureTask<>(() -> {
             store.write(path, MemorySegment.ofArray(new byte[0]), Store.Durability.CACHED);

@@ -1,5 +1,8 @@
 package shardproof.workstore;
 
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.nio.charset.StandardCharsets;
 import com.google.common.base.Preconditions;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -44,6 +47,16 @@ public final class EvidenceStore {
         String name = Sha256.hex(content);
         writer.write(folder + name, MemorySegment.ofArray(content), Store.Durability.SYNCED);
         return name;
+    }
+
+    /** Whether somebody else finds an object that only this call has written, and so shares the store. The object is then deleted. */
+    public boolean probe(Predicate<String> finds) throws IOException {
+        String name = put(("probe " + UUID.randomUUID()).getBytes(StandardCharsets.US_ASCII));
+        try {
+            return finds.test(name);
+        } finally {
+            store.delete(folder + name);
+        }
     }
 
     /** Returns the content, or throws {@link LostObjectException}. */

@@ -181,7 +181,7 @@ final class FakeControls implements Closeable {
         }
 
         @Override
-        public <R> Optional<R> transfer(Request.Transfer<R> request) {
+        public <R> Optional<R> transfer(Request.Transfer<R> request, Token caller) {
             return followersTransfer
                     ? Optional.of(handle(Caller.staying("follower"), request).join())
                     : Optional.empty();

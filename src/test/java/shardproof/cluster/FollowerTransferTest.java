@@ -1,5 +1,7 @@
 package shardproof.cluster;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,7 +15,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import shardproof.api.Api;
@@ -30,14 +31,16 @@ import shardproof.workstore.Ref;
 class FollowerTransferTest {
     private final MemoryStore shared = new MemoryStore();
     private final Map<String, Integer> writers = new ConcurrentHashMap<>();
-    private volatile IntPredicate lacksMount = _ -> false;
+    private final MemoryStore other = new MemoryStore();
+    private volatile IntPredicate seesOther = _ -> false;
     private int sent;
 
     @TempDir
     private Path folder;
 
-    @Test
-    void aFollowerKeepsEvidenceOnlyWhileItSeesTheLeadersWorkStore() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFollowerKeepsEvidenceOnlyWhileItSeesTheLeadersWorkStore(boolean staleCopy) throws IOException {
         try (var controls = new InProcessControls(folder, List.of(storeOf(0), storeOf(1), storeOf(2)))) {
             int leader = controls.leader();
             Api api = controls.api(Role.OPERATOR);
@@ -50,11 +53,17 @@ class FollowerTransferTest {
                     .isInstanceOf(BadInputException.class)
                     .hasMessageContaining("mistyped");
 
-            lacksMount = node -> node != leader;
+            other.objects.putAll(staleCopy ? shared.objects : Map.of());
+            seesOther = node -> node != leader;
             for (int round = 0; round < 20; round++) {
                 String path = send(api);
                 assertThat(shared.objects).containsKey(path);
+                List<String> names = List.of(Path.of(path).getFileName().toString());
+                assertThat(api.call(new Request.ExportNodes(names)).objects()).containsExactly(shared.objects.get(path));
             }
+            assertThat(shared.objects.keySet())
+                    .filteredOn(path -> path.matches(".*/evidence/\\p{XDigit}+"))
+                    .hasSize(sent);
         }
     }
 
@@ -64,15 +73,14 @@ class FollowerTransferTest {
         return folder + "/work/evidence/" + Sha256.hex(object);
     }
 
-    /** Without its mount, a node finds an empty folder of its own in the work store's place. */
+    /** In the work store's place, a node may find a stale copy, or an empty folder if it lacks its mount. */
     private Store storeOf(int node) {
-        var own = new MemoryStore();
         return Reflection.newProxy(Store.class, (_, method, arguments) -> {
             if (method.getName().equals("write")) {
                 writers.put((String) arguments[0], node);
             }
             try {
-                return method.invoke(lacksMount.test(node) ? own : shared, arguments);
+                return method.invoke(seesOther.test(node) ? other : shared, arguments);
             } catch (InvocationTargetException e) {
                 throw e.getCause();
             }

@@ -233,7 +233,7 @@ final class ApiHandler {
         require(caller, request.role());
         boolean here = exchange.header(Routes.LEADER_ONLY_HEADER) != null || backend.service() != null;
         Optional<?> transferred =
-                !here && body instanceof Request.Transfer<?> transfer ? backend.transfer(transfer) : Optional.empty();
+                !here && body instanceof Request.Transfer<?> transfer ? backend.transfer(transfer, caller) : Optional.empty();
         if (transferred.isPresent()) {
             send(exchange, HTTP_OK, Content.json(transferred.get()));
         } else if (here && body instanceof Request.Export) {

@@ -38,7 +38,7 @@ public interface Backend {
     Api leader(Token caller, LongConsumer answeredIn);
 
     /** Answers from the work store itself, for which it waits. Empty unless this node follows a leader and has an answer. */
-    default <R> Optional<R> transfer(Request.Transfer<R> request) {
+    default <R> Optional<R> transfer(Request.Transfer<R> request, Token caller) {
         return Optional.empty();
     }
 

@@ -50,6 +50,15 @@ public record Transfers(Store store, String workFolder, Ledger ledger) {
         }
     }
 
+    /** Whether an answer says that the work store lacks an object. */
+    public static boolean reportsLoss(Object reply) {
+        return switch (reply) {
+            case Reply.Content piece -> piece.bytes().length == 0;
+            case Reply.Contents(List<byte[]> objects) -> objects.stream().anyMatch(object -> object.length == 0);
+            default -> false;
+        };
+    }
+
     /** Copies the runs that a job's obligations need out of its scratch, one at a time. */
     public void outlast(JobState job) {
         try {
