@@ -170,7 +170,7 @@ final class CustodyView {
                 : null;
     }
 
-    /** The standing failure, unless acts have since ended every obligation that it was about, or a run has read what it could not. */
+    /** The standing failure, unless acts have since ended every obligation that it was about, or a run has read what it could not or found what it missed. */
     private @Nullable Failure failure(int shard) {
         Failure failure = failures.get(shard);
         if (failure == null) {
@@ -182,10 +182,26 @@ final class CustodyView {
                     : isVerifiedSince(shard, failure.report());
             return ended ? null : failure;
         }
+        if (isMendedSince(shard, failure)) {
+            return null;
+        }
         List<String> unproved = failure.finding().unproved();
         return custody.open(shard).stream().anyMatch(owed -> unproved.isEmpty() || unproved.contains(owed.id()))
                 ? failure
                 : null;
+    }
+
+    /**
+     * Whether a later run has found every release, and no row that it has not verified. That run went by the audit's own reads or
+     * by later ones, unless the audit had another job file.
+     */
+    private boolean isMendedSince(int shard, Failure failure) {
+        return failure.report().own()
+                && failure.finding().verdict() == Verdict.MISMATCH
+                && isVerifiedSince(shard, failure.report())
+                && custody.open(shard).stream()
+                        .noneMatch(owed ->
+                                owed.kind() == Obligation.Kind.RELEASE && owed.state() == Obligation.State.UNPROVED);
     }
 
     /** Whether the operator has done what an audit advises for a shard that may have had a release. Two empty sides are equal too. */

@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 
@@ -122,6 +123,49 @@ class AlarmsTest extends OnErasures {
         auditor.audit(List.of(0));
         assertThat(alarms()).isEmpty();
         assertThat(ledger().state("notes").audits()).hasSize(8);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"late, true", "restored, true", "lost, false", "rotten, false"})
+    void aTopUpAfterAFailedAuditIsReleasedJustIfTheAlarmHasEnded(String cause, boolean sound) throws Exception {
+        releaseAll();
+        writeLate(0, 7);
+        switch (cause) {
+            case "restored", "lost" -> site.delete(archive(3));
+            case "rotten" -> site.rot(archive(3), Row.file(Row.altered(3)).bytes());
+            default -> {}
+        }
+        audit();
+        if (cause.equals("restored")) {
+            site.write(archive(3), Row.all(3));
+        }
+        assertThat(alarms()).containsExactly("0 released-rows-differ");
+
+        ShardStatus topped = site.verifyAndRelease().shards().getFirst();
+
+        assertThat(topped.releases()).isEqualTo(sound ? 2 : 1);
+        assertThat(alarms()).isEqualTo(sound ? List.of() : List.of("0 released-rows-differ"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void noRunEndsTheAlarmOfRowsThatAreBackAfterAnAct(boolean announced, boolean keepsSource) throws Exception {
+        site.verifyAndRelease();
+        site.delete(keepsSource ? "source/shard=1" : "source");
+        if (announced) {
+            erase(tenants(3));
+        }
+        site.delete(archive(3));
+        if (!announced) {
+            gone(3);
+        }
+        passes();
+        site.write(archive(3), Row.all(3));
+        audit();
+
+        site.verify();
+
+        assertThat(alarms()).contains("0 released-rows-differ");
     }
 
     @Test
