@@ -82,8 +82,8 @@ The tests give each temporary folder an account of its own, since many copy one 
 
 The link hashes the entry's bytes and not its events, whose wording a later version may change while it replays the log.
 
-The first checkpoints of format 12 have no position, and [still count](bugs/checkpoint-without-position-dropped.md). By the code, the nodes of a cluster that such a build wrote begin their timelines at their own snapshots,
-so a new leader may raise a false alarm. No release wrote such a ledger, and this was not tried.
+The first checkpoints of format 12 have no position, and [still count](bugs/checkpoint-without-position-dropped.md). The nodes of a cluster that such a build wrote began their timelines at their own snapshots,
+so a new leader [raised a false alarm](bugs/timelines-differ-after-upgrade.md).
 
 ## What stays open
 

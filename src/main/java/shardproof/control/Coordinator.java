@@ -81,6 +81,7 @@ final class Coordinator implements Service {
         drivers = new Drivers(ledger, precedence, state -> new Session(state, environment, ledger, log, scheduler));
         audits = new Audits(environment, ledger, intake, alarms, job -> drivers.current(job).session);
         readable = current(() -> found().thenCompose(founded -> discardParts())
+                .thenCompose(discarded -> alignTimeline())
                 .thenRun(() -> {
                     if (resume && !ledger.jobNames().isEmpty()) {
                         scheduler.awaitEarlierConnections();
@@ -186,6 +187,11 @@ final class Coordinator implements Service {
     /** An earlier leader can append nothing more, so what it left unfinished stays so. */
     private CompletableFuture<?> discardParts() {
         return ledger.hasUnfinishedParts() ? intake.append(new Command.DiscardParts()) : Futures.done();
+    }
+
+    private CompletableFuture<?> alignTimeline() {
+        Command alignment = environment.oneProcess() ? null : ledger.alignment();
+        return alignment == null ? Futures.done() : intake.append(alignment);
     }
 
     /** Ends the runs of a command that was killed, and removes the copies that earlier commands made for audits. */

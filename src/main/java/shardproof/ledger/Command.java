@@ -31,6 +31,7 @@ public sealed interface Command
                 Command.Cancel,
                 Command.Part,
                 Command.DiscardParts,
+                Command.AlignTimeline,
                 Command.DoubtHistory,
                 Command.Recover,
                 Command.AdmitWorker,
@@ -132,6 +133,10 @@ public sealed interface Command
     /** Drops the parts that an earlier leader left unfinished. */
     @JsonTypeName("DiscardParts")
     record DiscardParts() implements Command {}
+
+    /** Gives every node the leader's timeline, once. One that began from a snapshot without a timeline lacks the earlier links. */
+    @JsonTypeName("AlignTimeline")
+    record AlignTimeline(List<String> blocks) implements Command {}
 
     /** Records that the ledger may lack a release, though nothing shows that it does. It voids no verdict. */
     @JsonTypeName("DoubtHistory")

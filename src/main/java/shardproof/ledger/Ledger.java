@@ -151,6 +151,12 @@ public final class Ledger implements Machine {
                 seen, elsewhere, Objects.requireNonNull(held.deployment), held.revoked, held.jobs.byName.keySet());
     }
 
+    /** What a cluster's leader has to commit before it issues a checkpoint; null if that is done. */
+    public synchronized @Nullable Command alignment() {
+        Lineage lineage = held.lineage;
+        return lineage.aligned() ? null : new Command.AlignTimeline(lineage.timeline().blocks());
+    }
+
     public synchronized HashChain chain(String job) {
         return held.lineage.chain(job);
     }

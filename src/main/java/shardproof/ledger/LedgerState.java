@@ -170,6 +170,7 @@ final class LedgerState {
             case EvidenceCommand command -> jobs.evidenceLists = jobs.evidenceLists.apply(command);
             case Command.Part _ -> throw new IllegalArgumentException("a part is no command by itself");
             case Command.DiscardParts _ -> deliveries.discardUnfinished();
+            case Command.AlignTimeline command -> lineage = lineage.alignedTo(new Timeline(command.blocks()));
             case CustodyCommand command -> {
                 return Objects.requireNonNull(custody).apply(command, revoked, version);
             }

@@ -1,5 +1,6 @@
 package shardproof.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableSortedMap;
@@ -25,9 +26,10 @@ import shardproof.rules.custody.Obligation;
  * What the ledger keeps of its own past, so that it can issue a {@link Checkpoint}, and tell whether it descends from one.
  *
  * @param chains by the job's name. A chain outlasts its job, since a client may return with a checkpoint from before.
+ * @param aligned whether all nodes of a cluster are known to have this timeline
  */
-record Lineage(long entries, long recoveries, Map<String, HashChain> chains, Timeline timeline) {
-    static final Lineage NONE = new Lineage(0, 0, Map.of(), Timeline.EMPTY);
+record Lineage(long entries, long recoveries, Map<String, HashChain> chains, Timeline timeline, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean aligned) {
+    static final Lineage NONE = new Lineage(0, 0, Map.of(), Timeline.EMPTY, false);
 
     Lineage {
         chains = ImmutableSortedMap.copyOf(chains);
@@ -69,11 +71,16 @@ record Lineage(long entries, long recoveries, Map<String, HashChain> chains, Tim
                 entries + (applied ? 1 : 0),
                 recoveries + (command instanceof Command.Recover ? 1 : 0),
                 changed.isEmpty() ? chains : changed,
-                timeline);
+                timeline,
+                aligned);
     }
 
     Lineage linking(byte[] entry) {
-        return new Lineage(entries, recoveries, chains, timeline.extendedBy(entry));
+        return new Lineage(entries, recoveries, chains, timeline.extendedBy(entry), aligned);
+    }
+
+    Lineage alignedTo(Timeline leaders) {
+        return aligned ? this : new Lineage(entries, recoveries, chains, leaders, true);
     }
 
     /** Those from {@code elsewhere} change nothing, and so need not be genuine. */

@@ -120,6 +120,7 @@ class LedgerGuardsTest {
                         "Cancel[jobs, note]",
                         "Part[id, index, count, bytes]",
                         "DiscardParts[]",
+                        "AlignTimeline[blocks]",
                         "DoubtHistory[cause, stamp]",
                         "Misplaced[job, values, stamp]",
                         "Release[job, shards, otherReleases, stamp, unrelated]");

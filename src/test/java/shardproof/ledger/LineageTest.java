@@ -1,5 +1,7 @@
 package shardproof.ledger;
 
+import static java.util.Objects.requireNonNull;
+import tools.jackson.databind.node.ObjectNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.ledger.TestLedger.STAMP;
@@ -186,6 +188,23 @@ class LineageTest {
                                 Hashing.hmacSha256("a secret".getBytes(UTF_8)).hashString(content, UTF_8));
 
         assertCompares(Json.parse(saved.getBytes(UTF_8), Checkpoint.class), LACKS_NOTES, true);
+    }
+
+    @Test
+    void aNodeWhoseSnapshotHadNoTimelineTakesTheLeaders() {
+        ObjectNode stored = (ObjectNode) Json.MAPPER.readTree(OldLedger.snapshot(test.ledger));
+        stored.withObjectProperty("lineage").remove("timeline");
+        Ledger follower = OldLedger.restore(Json.bytes(stored));
+        Checkpoint earlier = current();
+        assertThat(follower.compare(List.of(earlier), List.of()).rolledBack()).isTrue();
+
+        byte[] alignment = Ledger.encode(requireNonNull(test.ledger.alignment()));
+        test.ledger.apply(alignment);
+        follower.apply(alignment);
+
+        Ledger restarted = OldLedger.restore(OldLedger.snapshot(follower));
+        assertThat(restarted.compare(List.of(earlier, current()), List.of()).rolledBack()).isFalse();
+        assertThat(restarted.alignment()).isNull();
     }
 
     @Test
