@@ -20,7 +20,7 @@ That spares an archive at a bucket's root, which overlaps every name, and a sour
 
 - Rules that may not be read refuse. The header cannot stand in for them, for the reason in the table's first row.
 - A store that knows no such request is judged by the header on 16 files. That is only a precaution, since such a store needs `separate-copy` anyway.
-- A source that another job gave up, and that may no longer be listed, is also judged by the header. Otherwise a closed account would stop gates for ever.
+- A source that another job gave up, and that may no longer be listed, is also judged by the header. Otherwise a closed account would stop gates for ever. It [now needs a waiver](bugs/silent-source-counts-as-empty.md).
 - Tags and priorities can only take objects out of a rule, and are ignored. So a few sound set-ups are refused.
 
 The search for expiry holds an archive against its own sources, so audits and other jobs' homes get the test too. An audit only warns, as it does whenever a
@@ -57,6 +57,8 @@ the checksum, for which Amazon documents that it needs `kms:Decrypt`. A cold obj
 The design also wanted a warning if the source shares the archive's key. That is not built.
 
 ## Asking each file
+
+The limit below was [removed later](bugs/large-gate-trusts-recorded-keys.md).
 
 Session 2. Amazon's reference for `UpdateObjectEncryption` says that it moves no data, and keeps the storage class, the dates, the ETag and the checksum. A listing has no field for encryption.
 So nothing but a HEAD or GET of the file shows a new key. An S3 Inventory is a day old, and CloudTrail's data events are off by default, so neither can vouch for a file.

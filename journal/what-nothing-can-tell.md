@@ -12,7 +12,7 @@ a precaution. This entry names that sound twin for each risk in [the manual](../
 | An assumption about a store is false. | No S3 request shows a hidden file, a hidden lifetime, or a gateway that serves one file under two names. That is why the job must state these. See [what a store can hide](what-a-store-can-hide.md). |
 | An endpoint answers every worker of a gate from an older copy. | Every answer may be the copy's, which is what the real store would say had it never changed. Asking again only improves the odds. See [pinned places](pinned-places.md) and [counting listers](counting-listers.md). |
 | A file changes before a deletion by name, or the archive loses rows later. | The change comes after the last request, so every answer was that of a sound case. The next audit finds a loss in the archive. |
-| A few files among more than 300,000 get a dead key after `verify`. | Amazon keeps the ETag, time and checksum, so every listing is that of an archive whose keys are unchanged. This one is a choice: a request for each file tells, and [a smaller gate makes them](keys-and-replicas.md#asking-each-file). |
+| A few files of another job's archive get a dead key. | Amazon keeps the ETag, time and checksum, so every listing is that of an archive whose keys are unchanged. This one is a choice: a request for each file tells, and [a gate makes them in its own archive](bugs/large-gate-trusts-recorded-keys.md). |
 | An old bundle is audited. | It has the bytes that it had while it was the latest, and its audit by design asks no ledger. |
 | Old control nodes run on through a recovery that uses another work store. | They share nothing with the recovered cluster, so nothing that they can read has changed. See [the lease](epoch-lease.md). |
 | A ledger is rolled back with its witness or work store, and with the client's [checkpoints](client-checkpoints.md). | Everything that the lost commands wrote is gone, so it is the ledger on which they never ran. See [old disks](old-disks.md). |
@@ -67,7 +67,7 @@ For three rows, the fact lies outside everything that the command is given. We b
 
 | Case | Why it looks sound |
 |---|---|
-| A row without a list comes back in a top-up. | Only a sum of its hash with others is left, which says nothing of one row. See [the two worlds](rows-without-a-list.md). |
+| A row without a list comes back in a top-up. | In one world the row is one that was given up, and in the other it is new. Only a sum of its hash with others is left, which says nothing of one row. See [the two worlds](rows-without-a-list.md). |
 | A file server hides just the rows of an open erasure. | It answers like an archive from which they were deleted. The erasure closes, and audits fail once the rows show again. |
 | The store hides an archive file from every listing. | Only a request for its exact name would show it, and nothing gives that name. |
 | A file's bytes change under the same version. | Its listing equals that of an unchanged file. Only reading it again shows the change, which is what an audit does. See [skipping files](skipping-files.md). |

@@ -133,6 +133,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [`cluster up` waited for a revoked control node](cluster-up-waits-for-revoked-node.md)
 - [Of two revocations at once, one was lost](concurrent-revoke-lost.md)
 - [Bundles at once exhausted the leader's heap](exports-at-once-kill-leader.md) (**left open**)
+- [A follower on a stale copy of the work store swallowed a restore's evidence](follower-on-a-stale-work-store.md)
 - [A follower without the work store swallowed a restore's evidence](follower-without-work-store.md)
 - [Jetty's own rejections were HTML](jetty-errors-are-html.md)
 - [A cluster took a job whose status it then refused](job-too-large-for-status.md)
@@ -180,6 +181,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [Audits pushed erasures out of the history, and restored acts never entered it](acts-leave-history.md)
 - [Advice suggested `retire` where only a second worker was missing](advice-hides-missing-second-worker.md)
 - [The audit of a backup advised making it the job's archive](advice-moves-job-to-backup.md)
+- [`verify --release` passed a top-up while an audit's alarm stood](alarm-outlives-top-up.md)
 - [An audit over the API passed rows that it had not read](api-audit-passes-unread.md)
 - [An API check without a certificate skipped the guards](api-check-skips-guards.md)
 - [An archive under once released names stops other tables' gates](archive-moved-back-stops-all-gates.md)
@@ -348,6 +350,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [No manifest is removed after a restore](known-k35-manifests-stay.md) (**left open**)
 - [A moved archive with renamed columns was released as another table](known-moved-archive-other-table.md)
 - [An owed column that was left only in file names was released](known-owed-column-in-file-names.md)
+- [A gate of over 300,000 files missed a file with a new, dead key](large-gate-trusts-recorded-keys.md) (**left open**)
 - [A cut-off worker's late scan overruled a later finding of damage](late-report-overrules-damage.md)
 - [A withdrawal added a late row back twice](late-row-added-back-twice.md)
 - [A late row hid that an erasure had begun](late-row-hides-begun-erasure.md)
@@ -472,6 +475,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A shared erasure named one job, and counted the rows of all](shared-erasure-names-one-job.md)
 - [A short outage made `check` say that the shard fails](short-outage-fails-check.md)
 - [Tables in sibling folders shared an erasure, and months at the top did not](sibling-tables-share-erasure.md)
+- [A source that did not answer counted as empty](silent-source-counts-as-empty.md)
 - [An ordinary export was taken for a rewritten archive, and refused for good](similar-table-blocked-for-good.md) (**left open**)
 - [`skip` hid that every released row was gone](skip-hides-loss-of-released-rows.md)
 - [A file was printed although `skip` named it](skipped-file-is-printed-after-a-release.md)
@@ -669,6 +673,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [pyiceberg's filters failed on a widened column](iceberg-widened-int-filter-fails.md)
 - [Wrong totals in a summary refused a sound table](iceberg-wrong-totals.md)
 - [pyiceberg read a partition of zero as NULL](iceberg-zero-partition-is-null.md)
+- [An Iceberg file of UUIDs from one half passed, although Spark's `DELETE` drops it](uuid-range-drops-a-file.md)
 - [Iceberg's claims about a variant, and beside it, were unchecked](variant-claims-unchecked.md)
 - [A table that passed with a warning was damaged by an ordinary deletion](warned-table-damaged-by-a-deletion.md) (**left open**)
 
@@ -721,6 +726,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A check of files that were released under fewer columns protected nothing](permit-after-narrower-release.md)
 - [A later `release --live-rows` saved the first receipt](receipt-keeps-the-first-licence.md)
 - [Two revoked callers could still release together](revoked-callers-release-together.md)
+- [A new leader raised a false rollback alarm after an upgrade](timelines-differ-after-upgrade.md)
 - [After two upgrades, a verdict escaped `verify-again`](two-hop-verdict-not-judged-again.md)
 - [A verdict was recorded although its second listing was dropped](verdict-without-second-listing.md)
 

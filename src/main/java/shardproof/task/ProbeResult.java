@@ -15,18 +15,21 @@ public sealed interface ProbeResult extends Result {
      * @param first by shard, or under {@code FileEntry.ANY_SHARD} for files of several, the file that expires first
      * @param absent a file that the store lists but no longer has; the search has then stopped
      * @param untold why nothing is known of some other files than {@code first}
-     * @param recordedKeys for how many files it took the page's word on the encryption key
      */
     @JsonTypeName("expiries")
-    record Expiries(
-            Map<Integer, Expiring> first, @Nullable String absent, Result.@Nullable Refused untold, long recordedKeys)
-            implements ProbeResult {
-        public Expiries(Map<Integer, Expiring> first, @Nullable String absent, Result.@Nullable Refused untold) {
-            this(first, absent, untold, 0);
-        }
-    }
+    record Expiries(Map<Integer, Expiring> first, @Nullable String absent, Result.@Nullable Refused untold)
+            implements ProbeResult {}
 
     record Expiring(String path, Instant at) {}
+
+    /**
+     * What the stores say of replication.
+     *
+     * @param danger why a deletion may reach an archive
+     * @param silent the sources that show neither their files nor their rules, although an archive has files under their names
+     */
+    @JsonTypeName("replicas")
+    record Replicas(@Nullable String danger, List<String> silent) implements ProbeResult {}
 
     /** The other folders that overlap the archive's, and the FUSE mount on which it lies. */
     @JsonTypeName("identified")

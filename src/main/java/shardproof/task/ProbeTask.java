@@ -36,7 +36,8 @@ public sealed interface ProbeTask<R extends Result> extends Task<R> {
      *
      * @param looksAround whether the folders above both sides must be open to a listing too
      * @param archive null for the job's own
-     * @param eachKey whether each file is asked for its encryption key, even if its page names one
+     * @param eachKey whether each file is asked for its encryption key, even if its page names one. Amazon can give
+     *     a file another key and leave its listing as it was, so nothing else is exact (journal/keys-and-replicas.md).
      */
     @JsonTypeName("expiry")
     record Expiry(
@@ -59,11 +60,6 @@ public sealed interface ProbeTask<R extends Result> extends Task<R> {
             this(node, shards, part, parts, looksAround, archive, false);
         }
 
-        /** For a second pass, after the first has looked around. */
-        public Expiry forEachKey() {
-            return new Expiry(node, shards, part, parts, false, archive, true);
-        }
-
         /** Only the first part looks around. */
         public Expiry withPart(int other) {
             return new Expiry(node, shards, other, parts, looksAround && other == 0, archive, eachKey);
@@ -78,14 +74,14 @@ public sealed interface ProbeTask<R extends Result> extends Task<R> {
     record AnyArchive(Job layout, List<Place> places) {}
 
     /**
-     * Answers with one sentence if replication may carry the deletion of any of these sources to its archive.
+     * Asks whether replication may carry the deletion of any of these sources to its archive.
      *
      * @param emptied further pairs, whose sources were last listed as empty. Their stores may have been shut down since.
      * @param profiles by folder, those that other jobs name
      */
     @JsonTypeName("find-replicas")
     record FindReplicas(List<MirroredFolders> folders, List<MirroredFolders> emptied, Map<String, String> profiles)
-            implements ProbeTask<Result.Named> {}
+            implements ProbeTask<ProbeResult.Replicas> {}
 
     /** Looks for a few seconds for archive objects that need restoring. It answers with one sentence if it finds any. */
     @JsonTypeName("find-cold")

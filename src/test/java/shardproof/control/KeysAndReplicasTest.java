@@ -59,7 +59,7 @@ class KeysAndReplicasTest {
     private final List<LoopbackS3.Request> requests = new CopyOnWriteArrayList<>();
     private volatile Answer rulesOfSource = NO_RULES;
     private volatile boolean sourceRejectsKeys;
-    private volatile boolean sourceIsShutDown;
+    private volatile @Nullable Answer failureOfSource;
 
     @TempDir
     private Path folder;
@@ -336,8 +336,9 @@ class KeysAndReplicasTest {
     }
 
     /** One worker's listing has shown it empty, perhaps in an older copy, and its list may still be used. */
-    @Test
-    void soDoesASourceThatWasListedAsEmptyAndHasFiles() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"410, Gone", "403, AccessDenied", "403, InvalidAccessKeyId"})
+    void soDoesASourceThatWasListedAsEmptyAndHasFilesOrDoesNotAnswer(int status, String code) throws IOException {
         put("src/export/1", row(1));
         put("lake/rows/1", row(1));
         put("other/dump/1", row(1));
@@ -357,9 +358,15 @@ class KeysAndReplicasTest {
         put("src/export/1", row(1));
         assertRefused(ofReplica, "replicates deletions");
 
-        bucket("src").objects().clear();
-        sourceIsShutDown = true;
+        put("arc/export/1", row(1));
+        failureOfSource = Answer.error(status, code);
+        assertRefused(ofReplica, "s3://src/export/ does not answer");
+
+        var waiving = new Request.Check(ofReplica, List.of(new Request.Claim(0, null, null)), false);
+        assertThat(service.call(waiving.withWaiver("shut down")).waivers()).hasSize(1);
         assertRefused(ofReplica, null);
+        failureOfSource = null;
+        assertRefused(ofReplica, "replicates deletions");
     }
 
     private Answer answer(LoopbackS3.Request request) {
@@ -367,8 +374,9 @@ class KeysAndReplicasTest {
         if (sourceRejectsKeys && request.bucket().equals("src")) {
             return Answer.error(403, "InvalidAccessKeyId");
         }
-        if (sourceIsShutDown && request.bucket().equals("src")) {
-            return Answer.error(410, "Gone");
+        Answer failure = failureOfSource;
+        if (failure != null && request.bucket().equals("src")) {
+            return failure;
         }
         if (request.query().containsKey("replication")) {
             return request.bucket().equals("src") ? rulesOfSource : NO_RULES;
@@ -470,7 +478,7 @@ class KeysAndReplicasTest {
         return gate(job, false);
     }
 
-    /** It takes the recorded keys, as does a gate that covers too many files to ask each. */
+    /** It permits no deletion, and so takes the recorded keys. */
     private @Nullable Refusal certify(Job job) {
         return gate(job, true);
     }

@@ -27,6 +27,10 @@ public final class WaiverScope {
         others.add("what may be the last copy of rows that erase has given up");
     }
 
+    public void addSilentSource(String folder) {
+        others.add("the doubt whether deleting " + folder + " reaches the archive");
+    }
+
     public void addStolenKey() {
         others.add("the doubt that a stolen hash key casts on these rows");
     }

@@ -83,10 +83,9 @@ record ArchiveProbes(TaskContext context) {
         return ExpirySearch.run(task, context);
     }
 
-    Result.Named findReplicas(ProbeTask.FindReplicas task) throws IOException {
+    ProbeResult.Replicas findReplicas(ProbeTask.FindReplicas task) throws IOException {
         var search = new ReplicaSearch(context.reaching(task.profiles()).store);
-        return new Result.Named(
-                ask(() -> search.find(task.folders(), task.emptied())).stream().toList());
+        return ask(() -> search.find(task.folders(), task.emptied()));
     }
 
     private void requireOwnFiles() throws IOException {

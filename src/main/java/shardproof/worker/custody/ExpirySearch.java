@@ -53,7 +53,6 @@ final class ExpirySearch {
     private final TaskContext context;
     private final Map<Integer, ProbeResult.Expiring> first = new TreeMap<>();
     private Result.@Nullable Refused untold;
-    private long recordedKeys;
 
     /** What the store has said of one file. */
     private record Told(@Nullable Instant expires, Result.@Nullable Refused untold) {}
@@ -95,7 +94,7 @@ final class ExpirySearch {
         if (other == null && search.untold != null && search.first.isEmpty()) {
             throw new RefusalException(search.untold);
         }
-        return new ProbeResult.Expiries(search.first, null, search.untold, search.recordedKeys);
+        return new ProbeResult.Expiries(search.first, null, search.untold);
     }
 
     private void search(ProbeTask.Expiry task, ProbeTask.AnyArchive asked) throws IOException {
@@ -145,7 +144,7 @@ final class ExpirySearch {
                 .toList();
         Optional<String> danger;
         try {
-            danger = ask(() -> new ReplicaSearch(store).find(pairs));
+            danger = ask(() -> Optional.ofNullable(new ReplicaSearch(store).find(pairs, List.of()).danger()));
         } catch (WorkerFaultException e) {
             if (task.looksAround()) {
                 throw e;
@@ -182,7 +181,6 @@ final class ExpirySearch {
                 };
                 askOf(keys.witnesses(), forKey);
                 askOf(task.eachKey() ? keys.unasked() : keys.doubted(), forKey);
-                recordedKeys += keys.unasked().size();
             }
         });
         if (task.part() == 0) {

@@ -1,5 +1,7 @@
 package shardproof.worker.custody;
 
+import shardproof.task.ProbeResult;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,14 +23,10 @@ record ReplicaSearch(Store store) {
     /** So many files of a folder are asked whether they are replicas, where the store shows no rules. */
     private static final int SAMPLE = 16;
 
-    /** Why a deletion may reach an archive; empty if none can. */
-    Optional<String> find(List<MirroredFolders> pairs) throws IOException {
-        return find(pairs, List.of());
-    }
-
-    /** The same, with further pairs whose sources count as empty unless their stores show files. */
-    Optional<String> find(List<MirroredFolders> pairs, List<MirroredFolders> emptied) throws IOException {
+    /** The stores of the {@code emptied} sources may have been shut down, so their failure does not end the search. */
+    ProbeResult.Replicas find(List<MirroredFolders> pairs, List<MirroredFolders> emptied) throws IOException {
         List<String> dangers = new ArrayList<>();
+        Set<String> silent = new ConcurrentSkipListSet<>();
         Set<MirroredFolders> live = Set.copyOf(pairs);
         ReadAhead.forPath(Stores.S3_SCHEME)
                 .forEach(
@@ -36,19 +34,28 @@ record ReplicaSearch(Store store) {
                                 .distinct()
                                 .toList(),
                         _ -> 0,
-                        pair -> danger(pair, !live.contains(pair)),
+                        pair -> danger(pair, !live.contains(pair), silent),
                         (_, danger) -> danger.ifPresent(dangers::add));
-        return dangers.stream().findFirst();
+        return new ProbeResult.Replicas(dangers.isEmpty() ? null : dangers.getFirst(), List.copyOf(silent));
     }
 
-    private Optional<String> danger(MirroredFolders pair, boolean emptied) throws IOException {
+    private Optional<String> danger(MirroredFolders pair, boolean emptied, Set<String> silent) throws IOException {
         Listing listing = store.listing();
         Optional<List<StoredFile>> copies = firstFiles(listing, pair.archive());
         if (isEmpty(copies)) {
             return Optional.empty();
         }
-        Optional<List<StoredFile>> originals =
-                emptied ? Optional.of(filesShown(listing, pair.source())) : firstFiles(listing, pair.source());
+        Optional<List<StoredFile>> originals;
+        try {
+            originals = firstFiles(listing, pair.source());
+        } catch (IOException e) {
+            if (!emptied) {
+                throw e;
+            }
+            LoggerFactory.getLogger(ReplicaSearch.class).debug("{} does not answer", pair.source(), e);
+            silent.add(pair.source());
+            return Optional.empty();
+        }
         if (isEmpty(originals)) {
             return Optional.empty();
         }
@@ -58,12 +65,14 @@ record ReplicaSearch(Store store) {
             case CARRIES_DELETIONS ->
                 Optional.of(effect + ", since a replication rule of its bucket replicates deletions. Turn off"
                         + " that rule's delete marker replication, or remove the rule");
-            // Nothing but its name is known of a source that was given up long ago.
-            case HIDDEN ->
-                originals.isPresent() || anyIsReplica(copies)
-                        ? Optional.of("the store does not say whether replication is set up so that " + effect
-                                + ". Grant s3:GetReplicationConfiguration on the source's bucket")
-                        : Optional.empty();
+            case HIDDEN -> {
+                if (originals.isEmpty() && !anyIsReplica(copies)) {
+                    silent.add(pair.source());
+                    yield Optional.empty();
+                }
+                yield Optional.of("the store does not say whether replication is set up so that " + effect
+                        + ". Grant s3:GetReplicationConfiguration on the source's bucket");
+            }
             case UNTOLD ->
                 anyIsReplica(copies)
                         ? Optional.of(pair.archive() + " holds replicas, and the store does not show whether it"
@@ -84,15 +93,6 @@ record ReplicaSearch(Store store) {
 
     private static boolean isEmpty(Optional<List<StoredFile>> files) {
         return files.isPresent() && files.get().isEmpty();
-    }
-
-    private List<StoredFile> filesShown(Listing listing, String folder) {
-        try {
-            return firstFiles(listing, folder).orElse(List.of());
-        } catch (IOException e) {
-            LoggerFactory.getLogger(ReplicaSearch.class).debug("{} counts as empty, as it was last listed", folder, e);
-            return List.of();
-        }
     }
 
     /** Absent if the folder is closed to this worker. */

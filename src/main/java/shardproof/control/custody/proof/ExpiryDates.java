@@ -36,13 +36,11 @@ import shardproof.task.Result;
  * @param first for each shard that has one, the file that is known to expire first
  * @param untold why nothing is known of some files
  * @param absent a file that the store lists but no longer has, which is among {@code untold} too
- * @param recordedKeys for how many files the manifest's word on the encryption key was taken
  */
 public record ExpiryDates(
         Map<Integer, ReleaseRule.Expiring> first,
         List<Result.Trouble> untold,
-        @Nullable String absent,
-        long recordedKeys) {
+        @Nullable String absent) {
     private static final int MOST_ASKERS = 3;
 
     /**
@@ -61,14 +59,7 @@ public record ExpiryDates(
                                 WorkerChoice.avoiding(Set.of()),
                                 Set.of(),
                                 permitsDeletion))
-                .thenApply(parts -> all(
-                        parts,
-                        parts.stream().mapToLong(ExpiryDates::recordedKeys).sum()));
-    }
-
-    /** With what a later pass over the same files has shown. */
-    public ExpiryDates and(ExpiryDates later) {
-        return all(List.of(this, later), later.recordedKeys);
+                .thenApply(ExpiryDates::all);
     }
 
     public static Refusal absence(String path) {
@@ -97,9 +88,9 @@ public record ExpiryDates(
                     }
                     WorkerChoice other = needsAnother ? look.after(choice.finisher()) : WorkerChoice.avoiding(all);
                     return askInTurn(look, task, other, all, false)
-                            .thenApply(next -> all(List.of(own, next), own.recordedKeys));
+                            .thenApply(next -> all(List.of(own, next)));
                 })
-                .exceptionally(failure -> new ExpiryDates(Map.of(), List.of(TaskFailedException.of(failure)), null, 0));
+                .exceptionally(failure -> new ExpiryDates(Map.of(), List.of(TaskFailedException.of(failure)), null));
     }
 
     private static ExpiryDates of(ProbeResult.Expiries found, List<Integer> shards) {
@@ -115,10 +106,10 @@ public record ExpiryDates(
         }
         Result.Trouble untold =
                 found.absent() != null ? Result.Refused.finding(absence(found.absent())) : found.untold();
-        return new ExpiryDates(first, Stream.ofNullable(untold).toList(), found.absent(), found.recordedKeys());
+        return new ExpiryDates(first, Stream.ofNullable(untold).toList(), found.absent());
     }
 
-    private static ExpiryDates all(List<ExpiryDates> parts, long recordedKeys) {
+    private static ExpiryDates all(List<ExpiryDates> parts) {
         Map<Integer, ReleaseRule.Expiring> first = new HashMap<>();
         parts.forEach(part -> part.first.forEach((shard, file) ->
                 first.merge(shard, file, BinaryOperator.minBy(Comparator.comparing(ReleaseRule.Expiring::day)))));
@@ -128,7 +119,6 @@ public record ExpiryDates(
                 parts.stream()
                         .flatMap(part -> Stream.ofNullable(part.absent))
                         .findFirst()
-                        .orElse(null),
-                recordedKeys);
+                        .orElse(null));
     }
 }

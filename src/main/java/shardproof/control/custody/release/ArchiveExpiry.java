@@ -30,18 +30,16 @@ public record ArchiveExpiry(Session session, String caller) {
      * For each of the shards that has one, the file of {@code basis}'s archive that expires first.
      *
      * @param needsEvidence whether it also fails on a store that answers, but does not show its lifetimes
-     * @param budget for the files whose encryption keys would otherwise be taken from the manifest
      */
     public CompletableFuture<Map<Integer, ReleaseRule.Expiring>> ask(
-            Decision.Basis basis, List<Integer> shards, boolean needsEvidence, KeyBudget budget) {
+            Decision.Basis basis, List<Integer> shards, boolean needsEvidence) {
         SecondLook look = SecondLook.at(session, FileRole.ARCHIVE);
         return ask(
                         basis.archiveNode(),
                         basis.archivePages(),
                         shards,
                         needsEvidence,
-                        needsEvidence ? look : look.waived(),
-                        budget)
+                        needsEvidence ? look : look.waived())
                 .thenApply(dates -> {
                     for (Result.Trouble trouble : dates.untold()) {
                         if (needsEvidence || !showsNoLifetimes(trouble)) {
@@ -54,7 +52,7 @@ public record ArchiveExpiry(Session session, String caller) {
 
     /** All that the store tells of any node's files. No deletion follows, so the folders around the two sides may be closed. */
     public CompletableFuture<ExpiryDates> askAlone(String node, int pages, List<Integer> shards) {
-        return ask(node, pages, shards, false, SecondLook.at(session, FileRole.ARCHIVE), KeyBudget.none());
+        return ask(node, pages, shards, false, SecondLook.at(session, FileRole.ARCHIVE));
     }
 
     private static boolean showsNoLifetimes(Result.Trouble trouble) {
@@ -63,13 +61,9 @@ public record ArchiveExpiry(Session session, String caller) {
     }
 
     private CompletableFuture<ExpiryDates> ask(
-            String node, int pages, List<Integer> shards, boolean permitsDeletion, SecondLook look, KeyBudget budget) {
-        var question = new ProbeTask.Expiry(node, shards, 0, ManifestInspector.parts(pages), permitsDeletion, null);
+            String node, int pages, List<Integer> shards, boolean permitsDeletion, SecondLook look) {
+        var question = new ProbeTask.Expiry(node, shards, 0, ManifestInspector.parts(pages), permitsDeletion, null, permitsDeletion);
         return ExpiryDates.ask(look, question, permitsDeletion)
-                .thenCompose(dates -> dates.untold().isEmpty() && budget.pays(dates.recordedKeys())
-                        ? ExpiryDates.ask(look.waived(), question.forEachKey(), false)
-                                .thenApply(dates::and)
-                        : completedFuture(dates))
                 .thenCompose(dates -> requirePresent(dates, shards));
     }
 

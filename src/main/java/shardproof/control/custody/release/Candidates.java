@@ -1,5 +1,9 @@
 package shardproof.control.custody.release;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.LinkedHashMultimap;
+import shardproof.rules.custody.Obligation;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -43,6 +47,7 @@ final class Candidates {
     private final ListMultimap<Integer, Refusal> objections = ArrayListMultimap.create();
     private final Map<Integer, Refusal> firstWaivable = new HashMap<>();
     private final Map<Integer, WaiverScope> scopes = new HashMap<>();
+    private final SetMultimap<Integer, Obligation> waived = LinkedHashMultimap.create();
 
     Candidates(Session session, Request.Check request, String caller) {
         this.session = session;
@@ -121,6 +126,15 @@ final class Candidates {
     WaiverScope objectUntilWaived(int shard, Refusal refusal) {
         firstWaivable.putIfAbsent(shard, refusal);
         return scopes.computeIfAbsent(shard, _ -> new WaiverScope());
+    }
+
+    /** Has the caller's waiver for a shard name these obligations. */
+    void waive(int shard, Collection<Obligation> atRisk) {
+        waived.putAll(shard, atRisk);
+    }
+
+    Set<Obligation> waivedFor(Collection<Integer> shards) {
+        return shards.stream().flatMap(shard -> waived.get(shard).stream()).collect(ImmutableSet.toImmutableSet());
     }
 
     void objectToAll(@Nullable Refusal refusal) {

@@ -264,7 +264,7 @@ final class CustodyStep {
                 && !(custody.waivers().anyFor(certificate)
                         && Stream.concat(
                                         lastCopies.toName(shard),
-                                        losses.atRisk(List.of(shard)).stream().map(Obligation::id))
+                                        candidates.waivedFor(List.of(shard)).stream().map(Obligation::id))
                                 .allMatch(custody.waivers().namedFor(certificate)));
     }
 
@@ -284,7 +284,7 @@ final class CustodyStep {
                         stamp.by(),
                         stamp.at(),
                         requireNonNull(request.waive())),
-                Sets.union(atRisk.keySet(), losses.atRisk(waived)),
+                Sets.union(atRisk.keySet(), candidates.waivedFor(waived)),
                 Stream.concat(
                                 atRisk.values().stream(),
                                 waived.stream()

@@ -26,7 +26,6 @@ public final class LossStep {
 
     private final Candidates candidates;
     private final DatabaseStep databases;
-    private final SetMultimap<Integer, Obligation> waived = LinkedHashMultimap.create();
 
     LossStep(Candidates candidates, DatabaseStep databases) {
         this.candidates = candidates;
@@ -62,14 +61,9 @@ public final class LossStep {
                                 shard, unread ? refusal.withReason(refusal.reason() + NAME_THE_TABLE) : refusal)
                         .addAcceptedLoss();
             } else {
-                waived.putAll(shard, loss.releases());
+                candidates.waive(shard, loss.releases());
             }
         }
-    }
-
-    /** The releases whose sources a waiver for these shards gives up. */
-    Set<Obligation> atRisk(Collection<Integer> shards) {
-        return shards.stream().flatMap(shard -> waived.get(shard).stream()).collect(ImmutableSet.toImmutableSet());
     }
 
     private Refusal refusal(Custody custody, GoneRule.Loss loss) {

@@ -1,5 +1,11 @@
 package shardproof.control.custody.release;
 
+import com.google.common.collect.Collections2;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.LinkedHashMultimap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import shardproof.task.ProbeResult;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -41,6 +47,10 @@ final class ReplicaStep {
     private final Set<MirroredFolders> pairs = new LinkedHashSet<>();
     private final Set<MirroredFolders> emptied = new LinkedHashSet<>();
     private final Map<String, String> profiles = new HashMap<>();
+
+    /** By a source's folder, the obligations that let it be deleted. */
+    private final SetMultimap<String, Obligation> clearedBy = LinkedHashMultimap.create();
+
     private SecondLook look;
 
     /** A path pattern of any job, with the second look that it needs. */
@@ -66,13 +76,13 @@ final class ReplicaStep {
                         () -> SecondLook.at(session, shard)))
                 .toList();
         sources.stream().filter(source -> source.look().get().isNeeded()).forEach(source -> add(pairs, source, own));
-        covering.stream()
-                .filter(Obligation::covers)
-                .forEach(owed -> sourceOf(owed)
-                        .ifPresent(source -> add(
-                                CoveredTwins.isDeleted(session.ledger.find(owed.job()), owed) ? emptied : pairs,
-                                source,
-                                own)));
+        for (Obligation owed : Collections2.filter(covering, Obligation::covers)) {
+            boolean deleted = CoveredTwins.isDeleted(session.ledger.find(owed.job()), owed);
+            sourceOf(owed).ifPresent(source -> {
+                add(deleted ? emptied : pairs, source, own);
+                MirroredFolders.of(source.path(), own.path()).ifPresent(pair -> clearedBy.put(pair.source(), owed));
+            });
+        }
         homes.stream()
                 .flatMap(List::stream)
                 .map(home -> home.withNode(null))
@@ -85,10 +95,37 @@ final class ReplicaStep {
         }
         return look.run(
                         new ProbeTask.FindReplicas(List.copyOf(pairs), List.copyOf(emptied), profiles),
-                        first -> first.names().isEmpty(),
-                        (_, second) -> second)
-                .thenAccept(found -> found.names()
-                        .forEach(danger -> candidates.objectToAll(new Refusal(Code.ARCHIVE_EXPIRES, danger))));
+                        first -> first.danger() == null,
+                        (first, second) -> new ProbeResult.Replicas(
+                                second.danger(),
+                                Stream.concat(first.silent().stream(), second.silent().stream())
+                                        .distinct()
+                                        .toList()))
+                .thenAccept(found -> {
+                    if (found.danger() != null) {
+                        candidates.objectToAll(new Refusal(Code.ARCHIVE_EXPIRES, found.danger()));
+                    }
+                    found.silent().forEach(source -> candidates.shards().forEach(shard -> doubt(shard, source)));
+                });
+    }
+
+    /** A store that is down for a while looks like one that was shut down, so only the operator can tell. */
+    private void doubt(int shard, String source) {
+        Set<Obligation> cleared = clearedBy.get(source);
+        Predicate<String> named = session.state().custody().waivers().namedFor(candidates.certificate(shard));
+        if (!cleared.isEmpty() && cleared.stream().map(Obligation::id).allMatch(named)) {
+            return;
+        }
+        if (candidates.request.waive() != null) {
+            candidates.waive(shard, cleared);
+        } else {
+            String reason = "the cleared source " + source + " does not answer, and replication could carry its"
+                    + " deletion to the files that the archive has under the same names. Try again once it answers,"
+                    + " or give --waive REASON if its store is gone for good";
+            candidates
+                    .objectUntilWaived(shard, new Refusal(Code.ARCHIVE_EXPIRES, reason))
+                    .addSilentSource(source);
+        }
     }
 
     /** Empty if the obligation has no source files. */

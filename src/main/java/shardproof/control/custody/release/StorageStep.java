@@ -21,14 +21,12 @@ import shardproof.task.ProbeTask;
 final class StorageStep {
     private final Candidates candidates;
     private final Session session;
-    private final KeyBudget keys;
     private final Map<Integer, ReleaseRule.Expiring> expiring = new HashMap<>();
     private @Nullable String fuseMount;
 
     StorageStep(Candidates candidates) {
         this.candidates = candidates;
         session = candidates.session;
-        keys = candidates.request.certificateOnly() ? KeyBudget.none() : KeyBudget.ofGate();
     }
 
     CompletableFuture<?> inspect() {
@@ -57,7 +55,7 @@ final class StorageStep {
 
     private CompletableFuture<?> askExpiry(List<Integer> shards) {
         return new ArchiveExpiry(session, candidates.caller)
-                .ask(candidates.basis(shards.getFirst()), shards, !candidates.request.certificateOnly(), keys)
+                .ask(candidates.basis(shards.getFirst()), shards, !candidates.request.certificateOnly())
                 .thenAccept(expiring::putAll);
     }
 }
