@@ -154,7 +154,9 @@ public final class Ledger implements Machine {
     /** What a cluster's leader has to commit before it issues a checkpoint; null if that is done. */
     public synchronized @Nullable Command alignment() {
         Lineage lineage = held.lineage;
-        return lineage.aligned() ? null : new Command.AlignTimeline(lineage.timeline().blocks());
+        return lineage.aligned()
+                ? null
+                : new Command.AlignTimeline(lineage.timeline().blocks());
     }
 
     public synchronized HashChain chain(String job) {

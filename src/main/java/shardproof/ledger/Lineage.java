@@ -1,8 +1,8 @@
 package shardproof.ledger;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
@@ -28,7 +28,12 @@ import shardproof.rules.custody.Obligation;
  * @param chains by the job's name. A chain outlasts its job, since a client may return with a checkpoint from before.
  * @param aligned whether all nodes of a cluster are known to have this timeline
  */
-record Lineage(long entries, long recoveries, Map<String, HashChain> chains, Timeline timeline, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean aligned) {
+record Lineage(
+        long entries,
+        long recoveries,
+        Map<String, HashChain> chains,
+        Timeline timeline,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean aligned) {
     static final Lineage NONE = new Lineage(0, 0, Map.of(), Timeline.EMPTY, false);
 
     Lineage {

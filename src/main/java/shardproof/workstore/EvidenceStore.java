@@ -1,18 +1,18 @@
 package shardproof.workstore;
 
-import java.util.UUID;
-import java.util.function.Predicate;
-import java.nio.charset.StandardCharsets;
 import com.google.common.base.Preconditions;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import shardproof.common.Sha256;
 import shardproof.store.PathRange;

@@ -1,7 +1,5 @@
 package shardproof.cluster;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +15,8 @@ import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Api;
 import shardproof.api.Request;
 import shardproof.api.Role;
@@ -59,7 +59,8 @@ class FollowerTransferTest {
                 String path = send(api);
                 assertThat(shared.objects).containsKey(path);
                 List<String> names = List.of(Path.of(path).getFileName().toString());
-                assertThat(api.call(new Request.ExportNodes(names)).objects()).containsExactly(shared.objects.get(path));
+                assertThat(api.call(new Request.ExportNodes(names)).objects())
+                        .containsExactly(shared.objects.get(path));
             }
             assertThat(shared.objects.keySet())
                     .filteredOn(path -> path.matches(".*/evidence/\\p{XDigit}+"))

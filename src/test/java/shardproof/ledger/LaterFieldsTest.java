@@ -31,7 +31,8 @@ class LaterFieldsTest {
         List<byte[]> entries = KEPT.entries(folder);
         JsonNode written = Json.MAPPER.readTree(KEPT.read("snapshot.json"));
         assertThat(entries.stream().map(entry -> new String(entry, UTF_8)).reduce("", String::concat))
-                .contains("\"oldestRead\"", "\"readAtMillis\"", "\"reread\"", "\"unlisted\"", "\"left\"", "\"outgrown\"");
+                .contains(
+                        "\"oldestRead\"", "\"readAtMillis\"", "\"reread\"", "\"unlisted\"", "\"left\"", "\"outgrown\"");
 
         for (Ledger ledger : List.of(KEPT.fromSnapshot(), OldLedger.replay(new Ledger(), entries))) {
             assertHolds(Json.MAPPER.readTree(OldLedger.snapshot(ledger)), written, "");
@@ -47,7 +48,9 @@ class LaterFieldsTest {
             Checkpoint.Compared compared = ledger.compare(List.of(seen), List.of());
 
             assertThat(compared.rolledBack()).isFalse();
-            assertThat(compared.seen()).map(Checkpoint.Comparison::standing).containsExactly(Checkpoint.Standing.SUPERSEDED);
+            assertThat(compared.seen())
+                    .map(Checkpoint.Comparison::standing)
+                    .containsExactly(Checkpoint.Standing.SUPERSEDED);
         }
     }
 
@@ -56,8 +59,11 @@ class LaterFieldsTest {
         String certificate = statement("certificate.json");
         AuditRecord audit = AuditRecord.parse(statement("audit.json"));
 
-        assertThat(Certificate.parse(certificate).terms().has(Certificate.WARNINGS)).isTrue();
-        assertThat(Certificate.warningsIn(certificate)).map(ReadWarning::engines).containsExactly(List.of("spark"));
+        assertThat(Certificate.parse(certificate).terms().has(Certificate.WARNINGS))
+                .isTrue();
+        assertThat(Certificate.warningsIn(certificate))
+                .map(ReadWarning::engines)
+                .containsExactly(List.of("spark"));
         assertThat(audit.oldestRead()).isEqualTo("2027-01-10T09:08:50.082Z");
     }
 

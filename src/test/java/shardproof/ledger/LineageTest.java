@@ -1,8 +1,7 @@
 package shardproof.ledger;
 
-import static java.util.Objects.requireNonNull;
-import tools.jackson.databind.node.ObjectNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.ledger.TestLedger.STAMP;
 
@@ -21,6 +20,7 @@ import shardproof.common.Json;
 import shardproof.common.Sha256;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.custody.Obligation;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A ledger tells its own past from a history that it has lost. */
 class LineageTest {
@@ -203,7 +203,8 @@ class LineageTest {
         follower.apply(alignment);
 
         Ledger restarted = OldLedger.restore(OldLedger.snapshot(follower));
-        assertThat(restarted.compare(List.of(earlier, current()), List.of()).rolledBack()).isFalse();
+        assertThat(restarted.compare(List.of(earlier, current()), List.of()).rolledBack())
+                .isFalse();
         assertThat(restarted.alignment()).isNull();
     }
 

@@ -232,8 +232,9 @@ final class ApiHandler {
         exchange.replyHeaders().remove("Connection");
         require(caller, request.role());
         boolean here = exchange.header(Routes.LEADER_ONLY_HEADER) != null || backend.service() != null;
-        Optional<?> transferred =
-                !here && body instanceof Request.Transfer<?> transfer ? backend.transfer(transfer, caller) : Optional.empty();
+        Optional<?> transferred = !here && body instanceof Request.Transfer<?> transfer
+                ? backend.transfer(transfer, caller)
+                : Optional.empty();
         if (transferred.isPresent()) {
             send(exchange, HTTP_OK, Content.json(transferred.get()));
         } else if (here && body instanceof Request.Export) {

@@ -144,7 +144,8 @@ final class ExpirySearch {
                 .toList();
         Optional<String> danger;
         try {
-            danger = ask(() -> Optional.ofNullable(new ReplicaSearch(store).find(pairs, List.of()).danger()));
+            danger = ask(() -> Optional.ofNullable(
+                    new ReplicaSearch(store).find(pairs, List.of()).danger()));
         } catch (WorkerFaultException e) {
             if (task.looksAround()) {
                 throw e;

@@ -1,12 +1,11 @@
 package shardproof.worker.custody;
 
-import shardproof.task.ProbeResult;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import shardproof.store.Listing;
@@ -16,6 +15,7 @@ import shardproof.store.Store;
 import shardproof.store.StoredFile;
 import shardproof.store.Stores;
 import shardproof.task.MirroredFolders;
+import shardproof.task.ProbeResult;
 import shardproof.workstore.ReadAhead;
 
 /** Asks whether a store would repeat the deletion of a source in an archive. It takes a few requests for each pair of folders. */

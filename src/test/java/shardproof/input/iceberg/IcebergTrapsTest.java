@@ -1,7 +1,5 @@
 package shardproof.input.iceberg;
 
-import java.util.function.IntFunction;
-import shardproof.format.Flaw;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.avro.file.DataFileReader;
 import org.apache.avro.file.DataFileWriter;
@@ -467,7 +466,10 @@ class IcebergTrapsTest {
     void aPartitionOfOneUuidIsRefused() throws Exception {
         var schema = new Schema(optional(1, "id", Types.LongType.get()), optional(2, "body", Types.UUIDType.get()));
         iceberg = new IcebergFolder(
-                folder, 2, schema, PartitionSpec.builderFor(schema).identity("body").build());
+                folder,
+                2,
+                schema,
+                PartitionSpec.builderFor(schema).identity("body").build());
         job = Inputs.job(folder, "id int", "body uuid");
         iceberg.append(iceberg.write(twoUuids(9) + " LIMIT 1", IDS, 1).withPartitionPath("body=9" + UUID_TAIL));
 
@@ -621,7 +623,10 @@ class IcebergTrapsTest {
                 .hour("moment")
                 .build();
         iceberg = new IcebergFolder(folder, 3, schema, spec);
-        job = Inputs.inTable(Inputs.job(folder, "id uuid", "clock time", "moment timestamp"), TableSettings.Format.ICEBERG, List.of(QueryEngine.SPARK));
+        job = Inputs.inTable(
+                Inputs.job(folder, "id uuid", "clock time", "moment timestamp"),
+                TableSettings.Format.ICEBERG,
+                List.of(QueryEngine.SPARK));
         // The specification gives the hashes of these two values: 1488055340 and -662762989.
         String id = "f79c3e09-677c-4bbd-a479-3f349cb785e7";
         String query =

@@ -110,7 +110,11 @@ class EnginesReadBackTest {
                                 ".*__(everyday_.*|cured_.*|(?<same>.*)_as_\\k<same>(_plain|_in_list)?|partition_everyday_(bool|int..|string|date))"))
                 .hasSizeGreaterThan(95)
                 // Spark's DELETE by a range goes wrong on any UUIDs whose bounds the table has.
-                .filteredOn(name -> !passes(name, engine -> engine != QueryEngine.SPARK || !name.matches(".*_uuid(_plain)?") || name.contains("cured")))
+                .filteredOn(name -> !passes(
+                        name,
+                        engine -> engine != QueryEngine.SPARK
+                                || !name.matches(".*_uuid(_plain)?")
+                                || name.contains("cured")))
                 .isEmpty();
     }
 

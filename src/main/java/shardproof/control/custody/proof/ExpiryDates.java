@@ -87,8 +87,7 @@ public record ExpiryDates(
                         return completedFuture(own);
                     }
                     WorkerChoice other = needsAnother ? look.after(choice.finisher()) : WorkerChoice.avoiding(all);
-                    return askInTurn(look, task, other, all, false)
-                            .thenApply(next -> all(List.of(own, next)));
+                    return askInTurn(look, task, other, all, false).thenApply(next -> all(List.of(own, next)));
                 })
                 .exceptionally(failure -> new ExpiryDates(Map.of(), List.of(TaskFailedException.of(failure)), null));
     }

@@ -62,9 +62,9 @@ public record ArchiveExpiry(Session session, String caller) {
 
     private CompletableFuture<ExpiryDates> ask(
             String node, int pages, List<Integer> shards, boolean permitsDeletion, SecondLook look) {
-        var question = new ProbeTask.Expiry(node, shards, 0, ManifestInspector.parts(pages), permitsDeletion, null, permitsDeletion);
-        return ExpiryDates.ask(look, question, permitsDeletion)
-                .thenCompose(dates -> requirePresent(dates, shards));
+        var question = new ProbeTask.Expiry(
+                node, shards, 0, ManifestInspector.parts(pages), permitsDeletion, null, permitsDeletion);
+        return ExpiryDates.ask(look, question, permitsDeletion).thenCompose(dates -> requirePresent(dates, shards));
     }
 
     /** No listing will ever void the verdict for a file that is listed but gone. Its scan goes first, or the next run would pass on it again. */

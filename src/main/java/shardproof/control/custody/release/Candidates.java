@@ -1,13 +1,12 @@
 package shardproof.control.custody.release;
 
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.LinkedHashMultimap;
-import shardproof.rules.custody.Obligation;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -31,6 +30,7 @@ import shardproof.manifest.Page;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
 import shardproof.rules.StolenKeyRule;
+import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.WaiverScope;
 import shardproof.task.Result;
 

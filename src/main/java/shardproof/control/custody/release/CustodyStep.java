@@ -264,7 +264,8 @@ final class CustodyStep {
                 && !(custody.waivers().anyFor(certificate)
                         && Stream.concat(
                                         lastCopies.toName(shard),
-                                        candidates.waivedFor(List.of(shard)).stream().map(Obligation::id))
+                                        candidates.waivedFor(List.of(shard)).stream()
+                                                .map(Obligation::id))
                                 .allMatch(custody.waivers().namedFor(certificate)));
     }
 

@@ -1,9 +1,5 @@
 package shardproof.control.custody.release;
 
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.SetMultimap;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;

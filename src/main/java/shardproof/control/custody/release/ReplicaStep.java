@@ -1,14 +1,11 @@
 package shardproof.control.custody.release;
 
-import com.google.common.collect.Collections2;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.LinkedHashMultimap;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import shardproof.task.ProbeResult;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Collections2;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -17,7 +14,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
@@ -34,6 +33,7 @@ import shardproof.rules.StoreRule;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
 import shardproof.task.MirroredFolders;
+import shardproof.task.ProbeResult;
 import shardproof.task.ProbeTask;
 
 /**
