@@ -29,7 +29,7 @@ import tools.jackson.core.StreamWriteFeature;
  * The whole ledger as it is stored. Earlier formats lack the later components.
  *
  * @param custody null until the first entry of format 6
- * @param lineage null until an entry of format 12 has taken effect or added an obligation
+ * @param lineage null until an entry of format 12 has taken effect or added an obligation. The first builds of that format kept no timeline.
  */
 record LedgerSnapshot(
         int version,
