@@ -1,5 +1,6 @@
 package shardproof.reconcile;
 
+import shardproof.workstore.Ref;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,6 +23,9 @@ import shardproof.workstore.Scratch;
  * under 18 bits a row, and mistakes about one absent key in 45,000 for a present one.
  */
 public final class ArchiveIndex extends KeyIndex {
+    /** A search for the keys of more shards than this would take too many requests for their blocks alone. */
+    private static final int FEW_SHARDS = 4;
+
     private final Map<Integer, Packer> shards = new TreeMap<>();
     private int[] starts = new int[0];
 
@@ -86,17 +90,21 @@ public final class ArchiveIndex extends KeyIndex {
         super(scratch, budgetBytes);
     }
 
-    /** Tells the row group of each row of a run that may have one of the wanted keys. */
-    public static void find(Scratch.Index run, Wanted wanted, Consumer<Place> found) throws IOException {
-        for (int shard : Sets.union(Set.of(MIXED), wanted.shardsWithKeys())) {
-            run.forEach(shard, shard, PIECE_BYTES, block -> find(block, wanted, found));
-        }
+    /** Tells the row group of each row of a run that may have one of the wanted keys. It holds about {@code heldBytes} at a time. */
+    public static void find(Scratch scratch, Ref run, Wanted wanted, long heldBytes, Consumer<Place> found)
+            throws IOException {
+        boolean needsMost = wanted.shardsWithKeys().size() > FEW_SHARDS;
+        scratch.open(run, needsMost ? Scratch.pieceBytes(heldBytes) : 0)
+                .forEach(
+                        shard -> wanted.keysOf(shard).length > 0,
+                        needsMost ? heldBytes : REQUEST_BYTES,
+                        heldBytes,
+                        block -> find(block, wanted, found));
     }
 
-    /** The same for one block. */
-    public static void find(Block block, Wanted wanted, Consumer<Place> found) {
+    private static void find(Block block, Wanted wanted, Consumer<Place> found) {
         long[] keys = wanted.keysOf(block.id());
-        for (Segment segment = new Segment(block.content()); keys.length > 0 && segment.next(); ) {
+        for (Segment segment = new Segment(block.content()); segment.next(); ) {
             Shape shape = Shape.of(segment.payload.getInt(), block.id());
             Packer.take(segment.payload, Long.BYTES);
             for (int left = countMatches(segment.payload, shape, keys); left > 0; left--) {

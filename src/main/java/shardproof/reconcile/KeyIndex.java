@@ -41,6 +41,9 @@ public abstract sealed class KeyIndex permits SourceIndex, ArchiveIndex {
     /** For a reader of whole runs that has no budget to spare. */
     static final int PIECE_BYTES = 8 << 20;
 
+    /** A request costs about as much as reading this many bytes more. */
+    static final int REQUEST_BYTES = 256 << 10;
+
     private final Scratch scratch;
     private final long limitBytes;
     private final List<Ref> runs = new ArrayList<>();
@@ -109,7 +112,7 @@ public abstract sealed class KeyIndex permits SourceIndex, ArchiveIndex {
                 runs.add(ref);
                 continue;
             }
-            run.forEach(MIXED, Integer.MAX_VALUE, PIECE_BYTES, block -> {
+            run.forEach(_ -> true, 0, PIECE_BYTES, block -> {
                 for (Segment segment = new Segment(block.content()); segment.next(); ) {
                     if (kept.contains(segment.serial)) {
                         begin(segment.group, segment.place(), segment.payload.remaining())

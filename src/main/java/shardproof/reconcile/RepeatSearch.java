@@ -6,8 +6,8 @@ import java.util.Arrays;
 import java.util.function.LongConsumer;
 
 /**
- * Finds the fingerprints that occur more than once. The caller deals them into bins that fit the processor's cache,
- * equal ones into the same bin. A Bloom filter then clears nearly all of a bin, and the rest is sorted.
+ * Finds the fingerprints that occur more than once in a bin, which is small enough for the processor's cache. A Bloom filter
+ * clears nearly all of it, and the rest is sorted.
  *
  * <p>One lost bit of a filter would hide a repeat, so each bin is searched twice. The fingerprints are counted and added up only
  * afterwards, so that the caller can tell whether the right ones were searched.
@@ -17,61 +17,35 @@ final class RepeatSearch {
     private static final int SUSPECT_SHARE = 8;
 
     private final LongConsumer onRepeat;
-    private final int rotation;
-    private long[][] bins = {};
-    private int[] sizes = {};
     private long[] seen = {};
     private long[] suspects = {};
     private long distinct;
     private long sum;
 
-    /** {@code onRepeat} is told each copy of a fingerprint but one. The fingerprints come rotated left by so many bits. */
-    RepeatSearch(LongConsumer onRepeat, int rotation) {
-        this.rotation = rotation;
+    /** {@code onRepeat} is told each copy of a fingerprint but one. */
+    RepeatSearch(LongConsumer onRepeat) {
         this.onRepeat = onRepeat;
     }
 
-    /** Begins with {@code count} empty bins, each likely to get {@code rows} fingerprints. */
-    void begin(int count, int rows) {
-        int room = rows + rows / 16 + 256;
-        if (bins.length < count || bins[0].length < room) {
-            bins = new long[count][room];
-        }
-        sizes = new int[count];
+    /** Searches a bin that will get no more fingerprints. */
+    void finish(long[] values, int size) {
+        int kept = removeRepeats(values, size);
+        distinct += kept;
+        sum += sum(values, kept);
     }
 
-    void add(int bin, long[] fingerprints, int size) {
-        if (sizes[bin] + size > bins[bin].length) {
-            // One key may have billions of rows.
-            removeRepeats(bin);
-            bins[bin] = Arrays.copyOf(bins[bin], Math.max(bins[bin].length, 2 * (sizes[bin] + size)));
-        }
-        System.arraycopy(fingerprints, 0, bins[bin], sizes[bin], size);
-        sizes[bin] += size;
-    }
-
-    /** Tells the repeats that have not been told yet. */
-    void finish() {
-        for (int bin = 0; bin < sizes.length; bin++) {
-            removeRepeats(bin);
-            distinct += sizes[bin];
-            sum += sum(bins[bin], sizes[bin]);
-        }
-    }
-
-    /** How many different fingerprints all finished searches have had. */
+    /** How many different fingerprints all finished bins have had. */
     long distinct() {
         return distinct;
     }
 
-    /** The sum of all their fingerprints without the rotation, repeats included. */
+    /** The sum of all their fingerprints, repeats included. */
     long sum() {
         return sum;
     }
 
-    private void removeRepeats(int bin) {
-        long[] values = bins[bin];
-        int size = sizes[bin];
+    /** Makes room in a bin, and returns how many fingerprints are left at its start. */
+    int removeRepeats(long[] values, int size) {
         int repeats = 0;
         for (int at = sortSuspects(values, size) + 1; at < size; at++) {
             repeats += values[at] == values[at - 1] ? 1 : 0;
@@ -79,19 +53,20 @@ final class RepeatSearch {
         int kept = sortSuspects(values, size);
         for (int first = kept, at = kept; at < size; at++) {
             if (at > first && values[at] == values[kept - 1]) {
-                sum += Long.rotateRight(values[at], rotation);
+                sum += values[at];
                 onRepeat.accept(values[at]);
             } else {
                 values[kept++] = values[at];
             }
         }
         checkState(kept + repeats == size, "two searches of the same keys found different repeats");
-        sizes[bin] = kept;
+        return kept;
     }
 
     /** Puts the fingerprints that may be repeated at the end, in order, and returns where they start. */
     private int sortSuspects(long[] values, int size) {
-        int words = Math.max(SUSPECT_SHARE, Integer.highestOneBit(size) / 2);
+        // A bin's room is the same from one to the next, where its size is not.
+        int words = Math.max(SUSPECT_SHARE, Integer.highestOneBit(values.length) / 2);
         seen = cleared(seen, words);
         suspects = cleared(suspects, words / SUSPECT_SHARE);
         markSuspects(values, size, seen, suspects);
@@ -100,10 +75,10 @@ final class RepeatSearch {
         return start;
     }
 
-    private long sum(long[] values, int size) {
+    private static long sum(long[] values, int size) {
         long total = 0;
         for (int at = 0; at < size; at++) {
-            total += Long.rotateRight(values[at], rotation);
+            total += values[at];
         }
         return total;
     }
@@ -134,13 +109,13 @@ final class RepeatSearch {
         return start;
     }
 
-    /** The highest and the lowest byte are passed over, since a slice may fix either. */
+    /** The filters use the lowest bits, since a bin fixes the highest. */
     private static int word(long value, long[] filter) {
-        return (int) (value >>> Byte.SIZE) & (filter.length - 1);
+        return (int) (value >>> 18) & (filter.length - 1);
     }
 
     private static long bits(long value) {
-        return 1L << (value >>> 38) | 1L << (value >>> 44) | 1L << (value >>> 50);
+        return 1L << value | 1L << (value >>> 6) | 1L << (value >>> 12);
     }
 
     private static long[] cleared(long[] filter, int words) {

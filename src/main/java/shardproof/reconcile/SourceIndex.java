@@ -1,5 +1,7 @@
 package shardproof.reconcile;
 
+import shardproof.workstore.Ref;
+import java.util.BitSet;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -33,9 +35,6 @@ public final class SourceIndex extends KeyIndex {
     /** In a row group with fewer rows, the unary bits would cost more than they save. */
     private static final int LEAST_SORTED_ROWS = 12_000;
 
-    /** A request costs about as much as reading this many bytes more. */
-    private static final int REQUEST_BYTES = 256 << 10;
-
     /** Groups share a block until it has about this size. */
     private static final int BLOCK_BYTES = 16 << 10;
 
@@ -54,30 +53,23 @@ public final class SourceIndex extends KeyIndex {
         super(scratch, budgetBytes);
     }
 
-    /** Tells the row group of each row of a run that may have one of the wanted keys. */
-    public static void find(Scratch scratch, Scratch.Index run, Wanted wanted, Consumer<Place> found)
+    /**
+     * Tells the row group of each row of a run that may have one of the wanted keys, if these {@code groups} hold them all. It holds
+     * about {@code heldBytes} of the run at a time.
+     */
+    public static void find(
+            Scratch scratch, Ref run, BitSet groups, Wanted wanted, long heldBytes, Consumer<Place> found)
             throws IOException {
         Sink sink = finder(wanted, found);
-        List<Integer> groups = Arrays.stream(wanted.keysOf(MIXED))
-                .mapToObj(key -> (int) (key >>> (DifferenceTable.KEY_BITS - Byte.SIZE)))
-                .distinct()
-                .toList();
-        long groupBytes = run.bytes(0, GROUPS - 1) / GROUPS;
-        if (groups.size() * (groupBytes + REQUEST_BYTES) > GROUPS * groupBytes) {
-            run.forEach(0, GROUPS - 1, PIECE_BYTES, block -> find(block, wanted, found));
-            return;
+        Consumer<Block> search = block -> forEach(List.of(block), 0, GROUPS - 1, sink);
+        if (groups.cardinality() > GROUPS * 7 / 8 || (!groups.isEmpty() && run.bytes() <= REQUEST_BYTES)) {
+            scratch.forEach(run, heldBytes, search);
+        } else if (!groups.isEmpty()) {
+            Scratch.Index index = scratch.open(run);
+            BitSet blocks = new BitSet();
+            groups.stream().forEach(group -> blocks.set(index.floor(0, group)));
+            index.forEach(blocks::get, REQUEST_BYTES, heldBytes, search);
         }
-        scratch.readAhead()
-                .forEach(
-                        groups,
-                        _ -> groupBytes,
-                        group -> read(run, group, group),
-                        (group, blocks) -> forEach(blocks, group, group, sink));
-    }
-
-    /** The same for one block. */
-    public static void find(Block block, Wanted wanted, Consumer<Place> found) {
-        forEach(List.of(block), 0, GROUPS - 1, finder(wanted, found));
     }
 
     private static Sink finder(Wanted wanted, Consumer<Place> found) {

@@ -17,7 +17,6 @@ import shardproof.scan.RowScanner;
 public final class Wanted implements RowScanner.RowFilter {
     private static final long[] NO_KEYS = {};
     private static final int FEW_KEYS = 12;
-    private static final int FEW_SHARDS = 4;
 
     private final Side side;
     private final BitSet cells = new BitSet();
@@ -98,11 +97,6 @@ public final class Wanted implements RowScanner.RowFilter {
     /** Whether a search needs only a small part of each large run of a source's index. */
     public boolean hasFewKeys() {
         return allKeys.length <= FEW_KEYS;
-    }
-
-    /** Whether a search needs all, or nearly all, of each run of an index. */
-    public boolean needsWholeIndex() {
-        return side == Side.SOURCE ? allKeys.length >= SourceIndex.GROUPS : soughtKeys.size() > FEW_SHARDS;
     }
 
     public boolean hasBuckets() {

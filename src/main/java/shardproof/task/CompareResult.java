@@ -1,5 +1,6 @@
 package shardproof.task;
 
+import shardproof.reconcile.KeyLocator;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,10 @@ public sealed interface CompareResult extends Result {
     record Checked(Uniqueness.Finding finding) implements CompareResult {
         @Override
         public Stream<String> objects() {
-            return Stream.ofNullable(finding.repeated()).map(Ref::sha256);
+            return Stream.concat(
+                            Stream.ofNullable(finding.repeated()),
+                            finding.locators().stream().map(KeyLocator::ref))
+                    .map(Ref::sha256);
         }
     }
 

@@ -1,5 +1,7 @@
 package shardproof.task;
 
+import shardproof.reconcile.KeyLocator;
+import shardproof.reconcile.Uniqueness;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +17,7 @@ import shardproof.workstore.Ref;
 public sealed interface CompareTask<R extends Result> extends Task<R> {
     /** Looks for repeated fingerprints in a slice of a shard's source. The {@code packs} have indexes of its runs. */
     @JsonTypeName("check-unique")
-    record CheckUnique(
-            int shard, long shardRows, List<Ref> runs, Slice slice, int cap, List<Ref> packs, boolean regrouped)
+    record CheckUnique(int shard, Uniqueness.Subject subject, int cap, List<Ref> packs)
             implements CompareTask<CompareResult.Checked>, Kept<CompareResult.Checked> {}
 
     /** Copies a slice of some of a source's runs into fewer runs, for so many {@code parts} to check.
@@ -80,6 +81,13 @@ public sealed interface CompareTask<R extends Result> extends Task<R> {
     @JsonTypeName("collect")
     record Collect(List<Ref> leads) implements CompareTask<CompareResult.Collected> {}
 
+    /** Finds the groups in which a source's index of so many {@code runs} may have the keys that {@code leads} asks for. */
+    @JsonTypeName("locate-keys")
+    record LocateKeys(List<KeyLocator> locators, int runs, Ref leads) implements CompareTask<CompareResult.Collected> {}
+
+    /** What {@link LocateKeys} has stored, and the number in its shard of the first run that a task reads. */
+    record Located(Ref groups, int firstRun) {}
+
     /**
      * Reads again the row groups of some scans that may hold rows which {@code leads} asks for, and writes those rows'
      * records for the join, or their difference tables.
@@ -87,7 +95,7 @@ public sealed interface CompareTask<R extends Result> extends Task<R> {
      * @param bytes of all the scans' files
      */
     @JsonTypeName("extract")
-    record Extract(Side side, List<Stored> scans, long bytes, Ref leads)
+    record Extract(Side side, List<Stored> scans, long bytes, Ref leads, @Nullable Located located)
             implements CompareTask<CompareResult.Extracted>, Kept<CompareResult.Extracted> {}
 
     /** Names the keys on which the tables that a second read has built differ, and adds those of {@code leads}. */

@@ -90,7 +90,7 @@ public final class Draft implements AutoCloseable {
         if (sorted.equals(moved) && index.capacity() <= indexRoom) {
             return put(index, blocks, indexRoom - index.capacity());
         }
-        try (FileChannel copy = newFile()) {
+        try (FileChannel copy = SpillFile.newChannel(folder)) {
             write(copy, index.content());
             for (Moved block : sorted) {
                 for (long done = 0; done < block.bytes(); ) {
@@ -111,7 +111,7 @@ public final class Draft implements AutoCloseable {
 
     private FileChannel moveToFile() throws IOException {
         if (file == null) {
-            file = newFile().position(indexRoom);
+            file = SpillFile.newChannel(folder).position(indexRoom);
         }
         MessageDigest digest = Sha256.digest();
         for (Block block : held) {
@@ -123,11 +123,6 @@ public final class Draft implements AutoCloseable {
         held.clear();
         heldBytes = 0;
         return file;
-    }
-
-    private FileChannel newFile() throws IOException {
-        Files.createDirectories(folder);
-        return FileChannel.open(Files.createTempFile(folder, "draft", null), READ, WRITE, DELETE_ON_CLOSE);
     }
 
     private static void write(FileChannel to, ByteBuffer bytes) throws IOException {

@@ -1,5 +1,6 @@
 package shardproof.workstore;
 
+import java.util.function.IntPredicate;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
 import java.io.EOFException;
@@ -40,6 +41,9 @@ public final class Scratch {
 
     /** Objects that have no more bytes than this together take less time to fetch than a second request does. */
     private static final int SMALL_BYTES = 256 << 10;
+
+    private static final int PIECES_AT_ONCE = 4;
+    private static final int LEAST_PIECE_BYTES = 8 << 20;
 
     private final Store store;
     private final ObjectWriter writer;
@@ -173,9 +177,14 @@ public final class Scratch {
         return new Index(ref, start != null ? start : read(ref, 0, Math.toIntExact(Math.max(bytes, ref.indexBytes()))));
     }
 
-    /** Hands over all of an object's blocks, in as few requests of {@code pieceBytes} as it can. */
-    public void forEach(Ref ref, long pieceBytes, Consumer<Block> sink) throws IOException {
-        open(ref, pieceBytes).forEach(Integer.MIN_VALUE + 1, Integer.MAX_VALUE, pieceBytes, sink);
+    /** Hands over all of an object's blocks, and holds about {@code heldBytes} of them at a time. */
+    public void forEach(Ref ref, long heldBytes, Consumer<Block> sink) throws IOException {
+        open(ref, pieceBytes(heldBytes)).forEach(_ -> true, 0, heldBytes, sink);
+    }
+
+    /** The size of the requests of a reader that may hold so much. Several are under way at once, unless they would be small. */
+    public static long pieceBytes(long heldBytes) {
+        return Math.min(heldBytes, Math.max(LEAST_PIECE_BYTES, heldBytes / PIECES_AT_ONCE));
     }
 
     /** Opens an object with one request that fetches all its blocks too. They stay in memory as long as the index does. */
@@ -344,6 +353,9 @@ public final class Scratch {
         }
     }
 
+    /** The blocks of one request, by their positions in their object. */
+    private record Piece(int from, int to) {}
+
     /** Where an object's blocks lie. */
     public final class Index {
         private final Ref ref;
@@ -351,7 +363,7 @@ public final class Scratch {
         private final int[] ids;
         private final long[] offsets;
         /** The object's first bytes, which are at least its index. */
-        private byte[] start;
+        private volatile byte[] start;
 
         private Index(Ref ref, byte[] start) throws LostObjectException {
             entries = start.length == ref.indexBytes() ? start : Arrays.copyOf(start, ref.indexBytes());
@@ -387,18 +399,40 @@ public final class Scratch {
             return blocks(countUpTo(first - 1), countUpTo(last));
         }
 
-        /** The same in requests of {@code pieceBytes}, or of one block. It lets go of the blocks that came with the index. */
-        public void forEach(int first, int last, long pieceBytes, Consumer<Block> sink) throws IOException {
-            for (int from = countUpTo(first - 1), end = countUpTo(last); from < end; ) {
-                long limit = offsets[from + 1] <= start.length ? start.length : offsets[from] + pieceBytes;
-                int to = from + 1;
-                while (to < end && offsets[to + 1] <= limit) {
-                    to++;
+        /**
+         * Hands over the blocks with {@code wanted} ids, in order, and reads ahead within {@code heldBytes}. It lets go of the
+         * blocks that came with the index.
+         *
+         * @param gapBytes how much a request may fetch in vain between two blocks
+         */
+        public void forEach(IntPredicate wanted, long gapBytes, long heldBytes, Consumer<Block> sink)
+                throws IOException {
+            new ReadAhead(readAhead().requests(), heldBytes)
+                    .forEach(
+                            pieces(wanted, gapBytes, pieceBytes(heldBytes)),
+                            piece -> offsets[piece.to] - offsets[piece.from],
+                            piece -> blocks(piece.from, piece.to),
+                            (_, blocks) -> {
+                                blocks.stream().filter(block -> wanted.test(block.id())).forEach(sink);
+                                start = entries;
+                            });
+        }
+
+        private List<Piece> pieces(IntPredicate wanted, long gapBytes, long pieceBytes) {
+            List<Piece> pieces = new ArrayList<>();
+            for (int from = 0, to; from < ids.length; from = to) {
+                to = from + 1;
+                if (wanted.test(ids[from])) {
+                    long limit = offsets[to] <= start.length ? start.length : offsets[from] + pieceBytes;
+                    for (int next = to;
+                            next < ids.length && offsets[next + 1] <= limit && offsets[next] - offsets[to] <= gapBytes;
+                            next++) {
+                        to = wanted.test(ids[next]) ? next + 1 : to;
+                    }
+                    pieces.add(new Piece(from, to));
                 }
-                blocks(from, to).forEach(sink);
-                start = entries;
-                from = to;
             }
+            return pieces;
         }
 
         private byte[] piece(long offset, int pieceBytes) throws IOException {
@@ -417,9 +451,10 @@ public final class Scratch {
         }
 
         private List<Block> blocks(int from, int to) throws IOException {
-            boolean held = offsets[to] <= start.length;
+            byte[] first = start;
+            boolean held = offsets[to] <= first.length;
             long base = held ? 0 : offsets[from];
-            byte[] bytes = held ? start : Scratch.this.read(ref, base, Math.toIntExact(offsets[to] - base));
+            byte[] bytes = held ? first : Scratch.this.read(ref, base, Math.toIntExact(offsets[to] - base));
             MessageDigest digest = Sha256.digest();
             List<Block> blocks = new ArrayList<>(to - from);
             for (int block = from; block < to; block++) {

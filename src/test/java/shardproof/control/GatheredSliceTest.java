@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import shardproof.reconcile.Uniqueness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 import static shardproof.control.Site.offenders;
@@ -34,10 +35,11 @@ import shardproof.workstore.MemoryStore;
 
 /**
  * A worker copies a large slice from a remote work store to its own disk before it works on it. Here the tasks overstate
- * their shard's size, which only steers that choice and the size of tables, so that a few rows go that way.
+ * their shard's size, which only steers that choice and the size of tables, so that a few rows go that way. Their
+ * checks of keys make locators too, as a large shard's do.
  */
 class GatheredSliceTest extends OnSite {
-    private static final long STATED_ROWS = 1L << 26;
+    private static final long STATED_ROWS = 1L << 22;
     private static final long STATED_BYTES = 1L << 28;
     private static final ThreadLocal<Task<?>> RUNNING = new ThreadLocal<>();
 
@@ -73,7 +75,8 @@ class GatheredSliceTest extends OnSite {
 
         assertThat(verdicts(status)).containsExactly(VERIFIED, MISMATCH, VERIFIED);
         assertThat(offenders(status, 1)).containsExactly("duplicate 1/2");
-        assertThat(gatherers).containsExactlyInAnyOrder(CompareTask.CheckUnique.class, CompareTask.Join.class);
+        assertThat(gatherers).containsExactly(CompareTask.Join.class);
+        assertThat(status.counters()).containsEntry("locateKeysTasks", 1L);
         assertThat(site.filesBelow("spool")).isEmpty();
     }
 
@@ -95,7 +98,10 @@ class GatheredSliceTest extends OnSite {
         Task<?> task = switch (given.task()) {
             case CompareTask.CheckUnique check ->
                 new CompareTask.CheckUnique(
-                        check.shard(), STATED_ROWS, check.runs(), check.slice(), check.cap(), List.of(), false);
+                        check.shard(),
+                        new Uniqueness.Subject(check.subject().runs(), STATED_ROWS, check.subject().slice(), false, true),
+                        check.cap(),
+                        List.of());
             case CompareTask.Join join ->
                 new CompareTask.Join(join.shard(), STATED_BYTES, join.inputs(), join.slice(), join.cap(), List.of());
             default -> given.task();

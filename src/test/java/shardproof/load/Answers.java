@@ -1,5 +1,6 @@
 package shardproof.load;
 
+import shardproof.reconcile.KeyLocator;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Maps;
 import java.util.Collection;
@@ -85,6 +86,9 @@ record Answers(
     static final int RUN_BLOCKS = 256;
     static final double SOURCE_INDEX_ROW_BYTES = 6.6;
     static final double ARCHIVE_INDEX_ROW_BYTES = 2.25;
+    private static final double LOCATOR_ROW_BYTES = 2.1;
+    private static final long LOCATOR_BYTES = 256 << 20;
+    private static final int LOCATOR_BYTES_PER_INDEX_BYTE = 340;
 
     /** The share of absent keys that an archive file's filter mistakes for present ones. */
     private static final double FALSE_HITS = 1 / 45_000.0;
@@ -192,6 +196,7 @@ record Answers(
                         "the load's archive is not audited or topped up, and its tables clear");
             case ListingTask.ResolveTable _, ListingTask.PlanTable _ ->
                 throw new UnsupportedOperationException("the load's archive is no table");
+            case CompareTask.LocateKeys task -> new CompareResult.Collected(ref(task.leads(), 0, 1));
             case CompareTask.Extract task -> extracted(task);
             case CompareTask.Join task -> joined(task);
             case ManifestTask.SumFiles task -> fileSums(task.scans());
@@ -256,20 +261,34 @@ record Answers(
 
     /** Collisions are spread evenly, and each lies between two runs. */
     private CompareResult.Checked checked(CompareTask.CheckUnique task) {
-        long repeats = share(collisions(), task.slice());
-        List<Integer> runs = new SplittableRandom(Objects.hash(task.shard(), task.slice()))
+        Uniqueness.Subject subject = task.subject();
+        Slice slice = subject.slice();
+        long repeats = share(collisions(), slice);
+        long rows = share(subject.shardRows(), slice);
+        List<Integer> runs = new SplittableRandom(Objects.hash(task.shard(), slice))
                 .ints(
                         2 * repeats,
                         0,
-                        task.regrouped() ? (int) runs(estate) / 2 : task.runs().size())
+                        subject.regrouped() ? (int) runs(estate) / 2 : subject.runs().size())
                 .boxed()
                 .toList();
+        List<KeyLocator> locators = LongStream.iterate(
+                        subject.locates() ? (long) ((double) rows * LOCATOR_ROW_BYTES) : 0,
+                        left -> left > 0,
+                        left -> left - LOCATOR_BYTES)
+                .mapToObj(left -> {
+                    long own = Math.min(left, LOCATOR_BYTES);
+                    var ref = new Ref(name(List.of(task.shard(), slice), left), (int) (own / LOCATOR_BYTES_PER_INDEX_BYTE), own);
+                    return new KeyLocator(ref, 0, 0, 0);
+                })
+                .toList();
         return new CompareResult.Checked(new Uniqueness.Finding(
-                share(task.shardRows(), task.slice()) - repeats,
+                rows - repeats,
                 repeats,
                 0,
-                repeats == 0 ? null : ref(List.of(task.shard(), task.slice()), repeats, 1),
-                runs));
+                repeats == 0 ? null : ref(List.of(task.shard(), slice), repeats, 1),
+                runs,
+                locators));
     }
 
     private ScanResult.Scanned scanned(Chunk chunk) {

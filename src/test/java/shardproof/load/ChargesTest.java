@@ -1,5 +1,6 @@
 package shardproof.load;
 
+import shardproof.reconcile.Uniqueness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -170,7 +171,7 @@ class ChargesTest {
         for (Task<?> task : List.of(
                 new CompareTask.Pack(runs, false),
                 new CompareTask.Regroup(runs, 0, slice, 4, packs),
-                new CompareTask.CheckUnique(0, 1 << 27, runs, slice, 1000, packs, false),
+                new CompareTask.CheckUnique(0, new Uniqueness.Subject(runs, 1 << 27, slice, false, true), 1000, packs),
                 new CompareTask.Merge(Collections.nCopies(20, StepTimes.summary(scratch, 1, 100_000)), 0, 1, true),
                 new CompareTask.Merge(Collections.nCopies(4, StepTimes.summary(scratch, 150, 4_000_000)), 0, 150))) {
             store.requests.reset();

@@ -1,5 +1,8 @@
 package shardproof.load;
 
+import shardproof.workstore.Scratch;
+import shardproof.reconcile.Uniqueness;
+import shardproof.reconcile.KeyLocator;
 import com.google.common.collect.Streams;
 import java.util.Collection;
 import java.util.List;
@@ -71,6 +74,11 @@ record Costs(Answers answers, double compression) {
     private static final int SHARDS_PER_MERGE_PASS = (int) ((Answers.BUDGET_BYTES / 2) >> 20);
     private static final int PACK_BYTES = 64 * Answers.RUN_INDEX_BYTES;
     private static final int PACKS_AT_ONCE = 4;
+    private static final int LOCATOR_BLOCK_BYTES = 14_000;
+
+    /** A locator names the run that holds a key, and now and then another. */
+    private static final double LEADS_PER_KEY = 1.1;
+
     private static final double SEARCHED_ROW_CORE_SECONDS = 3e-9;
 
     /**
@@ -158,37 +166,49 @@ record Costs(Answers answers, double compression) {
             case ScanTask.Scan task ->
                 onRows(answers.rows(task.chunk()), 1 + result.objects().count());
             case CompareTask.CheckUnique task -> {
-                long rows = Answers.share(task.shardRows(), task.slice());
-                long runs = task.runs().size();
+                Uniqueness.Subject subject = task.subject();
+                long rows = Answers.share(subject.shardRows(), subject.slice());
+                long runs = subject.runs().size();
+                List<KeyLocator> locators = ((CompareResult.Checked) result).finding().locators();
                 long requests =
-                        runs + (task.packs().isEmpty() ? runs : task.packs().size());
-                long bytes = Answers.bytes(task.runs(), task.slice())
-                        + task.runs().stream().mapToLong(Ref::indexBytes).sum();
+                        runs + (task.packs().isEmpty() ? runs : task.packs().size()) + locators.size();
+                long bytes = Answers.bytes(subject.runs(), subject.slice())
+                        + subject.runs().stream().mapToLong(Ref::indexBytes).sum()
+                        + locators.stream().mapToLong(each -> each.ref().bytes()).sum();
                 double coreSeconds = (double) rows * CHECKED_ROW_CORE_SECONDS
                         + (double) requests * REQUEST_CORE_SECONDS
                         + (double) bytes * DOWNLOAD_CORE_SECONDS_PER_BYTE;
-                yield new Cost(onObjects(requests, bytes).waitSeconds(), coreSeconds, (double) (2 + requests), bytes)
+                yield new Cost(onObjects(requests, bytes).waitSeconds(), coreSeconds, (double) (1 + requests), bytes)
                         .over(compression);
             }
+            // The keys are as many in any shard, so this is not sped up.
+            case CompareTask.LocateKeys task ->
+                onScratch(
+                        3L + task.locators().size() + Answers.DAMAGED_KEYS,
+                        (long) Answers.DAMAGED_KEYS * LOCATOR_BLOCK_BYTES
+                                + task.locators().stream().mapToLong(each -> each.ref().indexBytes()).sum());
             case CompareTask.Extract task -> {
                 double rows = (double) answers.rows(task);
-                double bytes = rows
-                        * (task.side() == Side.ARCHIVE
-                                ? Answers.ARCHIVE_INDEX_ROW_BYTES
-                                : Answers.SOURCE_INDEX_ROW_BYTES);
+                List<Ref> runs = task.scans().stream().flatMap(scan -> scan.index().stream()).toList();
+                double bytes = (double) runs.stream().mapToLong(Ref::bytes).sum();
                 // With a thousand keys a shard all of a run is read, unless few shards of the archive are searched.
                 boolean whole = task.side() == Side.SOURCE || answers.damaged().size() > 4;
-                long requests = 3
-                        + 2L * task.scans().size()
-                        + task.scans().stream()
-                                .flatMap(scan -> scan.index().stream())
-                                .mapToLong(run -> whole
-                                        ? Math.ceilDiv(run.bytes(), Answers.BUDGET_BYTES / 2)
-                                        : 1 + answers.damaged().size())
-                                .sum();
+                long searches = runs.stream()
+                        .mapToLong(run -> whole
+                                ? Math.ceilDiv(run.bytes(), Scratch.pieceBytes(Answers.BUDGET_BYTES / 2))
+                                : 1 + answers.damaged().size())
+                        .sum();
+                double searchedShare = 1;
+                if (task.located() != null) {
+                    double keys = LEADS_PER_KEY * Answers.DAMAGED_KEYS * rows * estate.shards() / (double) estate.rows();
+                    searchedShare = -Math.expm1(-keys / (double) runs.size() / Answers.RUN_BLOCKS);
+                    searches = 1 + runs.size() + Math.round(searchedShare * runs.size() * Answers.RUN_BLOCKS);
+                    bytes = searchedShare * bytes + (double) runs.stream().mapToLong(Ref::indexBytes).sum();
+                }
+                long requests = 3 + 2L * task.scans().size() + searches;
                 double rowsAgain = answers.filesReadAgain(task)
                         * (double) new Estate.Side(estate, task.side() == Side.ARCHIVE).fileRows();
-                double coreSeconds = rows * SEARCHED_ROW_CORE_SECONDS
+                double coreSeconds = searchedShare * rows * SEARCHED_ROW_CORE_SECONDS
                         + bytes * DOWNLOAD_CORE_SECONDS_PER_BYTE
                         + rowsAgain * ROW_CORE_SECONDS * SCAN_SHARE;
                 // Two scans are searched at once.

@@ -1,5 +1,6 @@
 package shardproof.load;
 
+import shardproof.reconcile.Uniqueness;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Stopwatch;
 import com.sun.management.OperatingSystemMXBean;
@@ -136,7 +137,7 @@ final class StepTimes {
         }
         var checked = (CompareResult.Checked) time(
                 "Check a 256th of a shard's keys",
-                new CompareTask.CheckUnique(0, shardRows, runs, slice, 1000, List.of(), false));
+                new CompareTask.CheckUnique(0, new Uniqueness.Subject(runs, shardRows, slice, false, true), 1000, List.of()));
         Preconditions.checkState(checked.finding().rows() == (long) sliceRows * runs.size(), "%s", checked);
     }
 

@@ -1,5 +1,6 @@
 package shardproof.reconcile;
 
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.scan.RowBatch.BUCKETS;
 
@@ -199,7 +200,7 @@ class ComparerTest {
     private Comparison compare() throws IOException {
         SourceIndex index = new SourceIndex(scratch, AMPLE);
         index.add(0, 0, new Rows(source));
-        Uniqueness.Finding finding = Uniqueness.check(scratch, index.finish(), source.size(), Slice.ALL, CAP, AMPLE);
+        Uniqueness.Finding finding = Uniqueness.check(scratch, new Uniqueness.Subject(index.finish(), source.size(), Slice.ALL, false, false), CAP, AMPLE, Path.of("unused"));
         List<Long> repeated = Uniqueness.readRepeated(
                 scratch, Stream.ofNullable(finding.repeated()).toList());
         return new Comparer(SHARD, CAP, stored(source), stored(archive), false)

@@ -142,11 +142,11 @@ class KeyIndexTest {
         }
         Wanted wanted = new Wanted(leads, archive ? Side.ARCHIVE : Side.SOURCE);
         Multiset<Place> found = HashMultiset.create();
-        for (Scratch.Index run : scratch.open(runs)) {
+        for (Ref run : runs) {
             if (archive) {
-                ArchiveIndex.find(run, wanted, found::add);
+                ArchiveIndex.find(scratch, run, wanted, 50_000, found::add);
             } else {
-                SourceIndex.find(scratch, run, wanted, found::add);
+                SourceIndex.find(scratch, run, RunGroups.of(wanted).in(0), wanted, 50_000, found::add);
             }
         }
         return found;

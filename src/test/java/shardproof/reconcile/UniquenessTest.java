@@ -1,5 +1,6 @@
 package shardproof.reconcile;
 
+import shardproof.reconcile.Uniqueness.Subject;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -34,6 +35,9 @@ class UniquenessTest {
     private final MemoryStore store = new MemoryStore();
     private final Scratch scratch = new Scratch(store, "/store/", "job");
     private final Random random = new Random(7);
+
+    @TempDir
+    private Path folder;
 
     @Test
     void slicesTileAllPositionsAndStopAtOne() {
@@ -120,7 +124,7 @@ class UniquenessTest {
     void aRowTakesLittleMoreThanSixBytesAndASliceReadsLittleMoreThanItsShare() throws IOException {
         List<Ref> runs = write(spread(100_000), AMPLE);
 
-        Uniqueness.Finding finding = Uniqueness.check(scratch, runs, 100_000, new Slice(16384, 24575), CAP, AMPLE);
+        Uniqueness.Finding finding = check(new Subject(runs, 100_000, new Slice(16384, 24575), false, false), AMPLE);
 
         assertThat(scratch.writtenBytes()).isBetween(620_000L, 630_000L);
         assertThat(finding.rows()).isBetween(12_000L, 13_000L);
@@ -128,24 +132,22 @@ class UniquenessTest {
     }
 
     @Test
-    void aGatheredSliceHasTheSameFinding() throws IOException {
+    void aSliceThatOutgrowsTheMemoryHasTheSameFinding() throws IOException {
         List<Long> rows = spread(40_000);
         rows.addAll(List.copyOf(rows.subList(0, 200)));
         List<Ref> runs = write(rows, 40_000);
         Slice slice = new Slice(16384, 24575);
-        Scratch own = new Scratch(store, "/own/", "job");
+        var subject = new Subject(runs, rows.size(), slice, false, true);
 
-        Uniqueness.Finding direct = Uniqueness.check(scratch, runs, rows.size(), slice, CAP, AMPLE);
+        Uniqueness.Finding direct = check(subject, AMPLE);
 
         assertThat(direct.repeats()).isPositive();
-        assertThat(Uniqueness.gatherAndCheck(scratch, runs, rows.size(), slice, CAP, 20_000, own, false))
-                .usingRecursiveComparison()
-                .ignoringFields("runs")
-                .isEqualTo(direct);
+        assertThat(check(subject, 20_000)).isEqualTo(direct);
+        assertThat(folder).isEmptyDirectory();
     }
 
     @Test
-    void aGatheredSliceNamesTheRunsThatHoldItsFewRepeats() throws IOException {
+    void aSliceNamesTheRunsThatHoldItsFewRepeats() throws IOException {
         List<Ref> runs = new ArrayList<>();
         for (int run = 0; run < 10; run++) {
             List<Long> rows = spread(3000);
@@ -153,8 +155,7 @@ class UniquenessTest {
             runs.addAll(write(rows, AMPLE));
         }
 
-        Uniqueness.Finding found = Uniqueness.gatherAndCheck(
-                scratch, runs, 30_000, Slice.ALL, CAP, 100_000, new Scratch(store, "/own/", "job"), false);
+        Uniqueness.Finding found = check(new Subject(runs, 30_000, Slice.ALL, false, true), 100_000);
 
         assertThat(found.repeats()).isOne();
         assertThat(found.runs()).containsExactly(2, 8);
@@ -162,7 +163,7 @@ class UniquenessTest {
 
     @ParameterizedTest
     @ValueSource(longs = {20_000, 300_000, AMPLE})
-    void regroupedRunsHaveTheSameRepeatsAndTellWhereTheyCameFrom(long budget, @TempDir Path folder) throws IOException {
+    void regroupedRunsHaveTheSameRepeatsAndTellWhereTheyCameFrom(long budget) throws IOException {
         List<Long> repeated = List.of(0L, 0x1234_5678_9abc_def0L, -1L);
         List<Ref> runs = new ArrayList<>();
         Set<Integer> holding = new TreeSet<>();
@@ -186,8 +187,7 @@ class UniquenessTest {
                         new ArrayList<>(Uniqueness.regroup(scratch, runs.subList(0, 4), 0, wide, 4, budget, draft));
                 copies.addAll(Uniqueness.regroup(scratch, runs.subList(4, 10), 4, wide, 4, budget, draft));
                 for (Slice slice : wide.split(8, 1)) {
-                    found.add(Uniqueness.gatherAndCheck(
-                            scratch, copies, 45_100, slice, CAP, 100_000, new Scratch(store, "/own/", "job"), true));
+                    found.add(check(new Subject(copies, 45_100, slice, true, true), 100_000));
                 }
             }
         }
@@ -199,18 +199,44 @@ class UniquenessTest {
                 .containsOnly(List.copyOf(holding));
     }
 
-    @Test
-    void runsAreGatheredWhenTheirIndexesTheirRequestsOrOneGroupWouldBeTooLarge() {
-        Scratch remote = new Scratch(store, "s3://bucket/", "job");
-        List<Ref> runs = Collections.nCopies(10, new Ref("", 100));
+    /** The rows are overstated, so that partitions have many bins, or understated, so that bins overflow. */
+    @ParameterizedTest
+    @CsvSource({
+        "60000, 1, 67108864, 12, true",
+        "60000, 16, 20000, 12, true",
+        "30000000, 16, 67108864, 12, true",
+        "30000000, 4, 200000, 12, true",
+        "100, 1, 67108864, 12, false",
+        "60000, 1, 67108864, 300, false"
+    })
+    void locatorsNeverMissARunThatHoldsAKey(long statedRows, int slices, long budget, int runCount, boolean precise)
+            throws IOException {
+        List<List<Long>> byRun = Lists.partition(spread(72_000), 72_000 / runCount);
+        long doubled = byRun.getFirst().getFirst();
+        byRun.getLast().set(5, doubled);
+        List<Ref> runs = new ArrayList<>();
+        for (List<Long> rows : byRun) {
+            runs.addAll(write(rows, AMPLE));
+        }
+        List<KeyLocator> locators = new ArrayList<>();
+        long sum = 0;
+        for (Slice slice : Uniqueness.slices(256, 256 / slices)) {
+            Uniqueness.Finding found = check(new Subject(runs, statedRows, slice, false, true), budget);
+            locators.addAll(found.locators());
+            sum += found.keySum();
+        }
+        List<Long> sought = byRun.stream().flatMap(rows -> rows.stream().limit(10)).toList();
 
-        assertThat(Uniqueness.tooScattered(scratch, runs, 32_000, Slice.ALL, 4000))
-                .isFalse();
-        assertThat(Uniqueness.tooScattered(scratch, runs, 33_000, Slice.ALL, 4000))
-                .isTrue();
-        assertThat(Uniqueness.tooScattered(scratch, runs, 1, Slice.ALL, 3996)).isTrue();
-        assertThat(Uniqueness.tooScattered(remote, runs, 250, Slice.ALL, 4000)).isFalse();
-        assertThat(Uniqueness.tooScattered(remote, runs, 251, Slice.ALL, 4000)).isTrue();
+        RunGroups groups = RunGroups.read(
+                scratch,
+                KeyLocator.locate(scratch, locators, runCount, shortened(sought)).store(scratch));
+
+        assertThat(sum).isEqualTo(byRun.stream().flatMap(List::stream).reduce(0L, Long::sum));
+        for (int run = 0; run < runCount; run++) {
+            assertThat(groups.in(run).stream())
+                    .containsAll(Lists.transform(byRun.get(run).subList(0, 10), key -> (int) (key >>> 56)))
+                    .hasSizeLessThanOrEqualTo(precise ? 12 : 256);
+        }
     }
 
     @Test
@@ -249,13 +275,17 @@ class UniquenessTest {
         return index.finish();
     }
 
+    private Uniqueness.Finding check(Subject subject, long budgetBytes) throws IOException {
+        return Uniqueness.check(scratch, subject, CAP, budgetBytes, folder);
+    }
+
     private Found check(List<Long> rows, long writeBudget, long checkBudget, int slices) throws IOException {
         List<Ref> runs = write(rows, writeBudget);
         long seen = 0;
         long repeats = 0;
         Set<Long> named = new TreeSet<>();
         for (Slice slice : Uniqueness.slices(256, 256 / slices)) {
-            Uniqueness.Finding finding = Uniqueness.check(scratch, runs, rows.size(), slice, CAP, checkBudget);
+            Uniqueness.Finding finding = check(new Subject(runs, rows.size(), slice, false, false), checkBudget);
             seen += finding.rows();
             repeats += finding.repeats();
             if (finding.repeated() != null) {

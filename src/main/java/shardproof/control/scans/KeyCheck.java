@@ -1,5 +1,6 @@
 package shardproof.control.scans;
 
+import shardproof.reconcile.KeyLocator;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Suppliers;
@@ -39,7 +40,7 @@ record KeyCheck(Session session, TaskFailures failures, int shard, ScanStage.Sca
     private static final int MOST_DIRECT_CHECKS = 2 * CHECKS;
 
     /** The objects {@code first} name the first of the repeats. */
-    record Repeats(Judge.Searched keys, List<Ref> first) {}
+    record Repeats(Judge.Searched keys, List<Ref> first, List<KeyLocator> locators) {}
 
     /** The runs that some checks read, and the packs of their indexes. */
     private record Input(List<Ref> runs, List<Ref> packs) {}
@@ -47,7 +48,7 @@ record KeyCheck(Session session, TaskFailures failures, int shard, ScanStage.Sca
     CompletableFuture<Repeats> run() {
         long rows = scans.sum(ScanResult.Scanned::rows);
         if (session.job.keysRepeat()) {
-            return completedFuture(new Repeats(Judge.Searched.skipping(rows), List.of()));
+            return completedFuture(new Repeats(Judge.Searched.skipping(rows), List.of(), List.of()));
         }
         List<Ref> runs = scans.index();
         int cap = session.job.offenderCap();
@@ -55,6 +56,7 @@ record KeyCheck(Session session, TaskFailures failures, int shard, ScanStage.Sca
         List<Slice> slices =
                 Uniqueness.slices(rows, Math.clamp(Math.ceilDiv(rows, CHECKS), LEAST_CHECK_ROWS, MOST_CHECK_ROWS));
         boolean regrouped = slices.size() > MOST_DIRECT_CHECKS;
+        boolean locates = KeyLocator.paysFor(rows, runs.size());
         Supplier<CompletableFuture<Input>> whole = Suppliers.memoize(() -> packed(runs, slices.size()));
         List<CompletableFuture<CompareResult.Checked>> checks = new ArrayList<>();
         for (List<Slice> neighbours : Lists.partition(slices, slices.size() / (regrouped ? CHECKS : 1))) {
@@ -67,7 +69,7 @@ record KeyCheck(Session session, TaskFailures failures, int shard, ScanStage.Sca
                     List.of(runsId, slice),
                     () -> input.get()
                             .thenApply(own -> new CompareTask.CheckUnique(
-                                    shard, rows, own.runs(), slice, cap, own.packs(), regrouped)))));
+                                    shard, new Uniqueness.Subject(own.runs(), rows, slice, regrouped, locates), cap, own.packs())))));
         }
         return failures.all(checks)
                 .thenCompose(all -> withoutCollisions(Lists.transform(all, CompareResult.Checked::finding)));
@@ -107,7 +109,8 @@ record KeyCheck(Session session, TaskFailures failures, int shard, ScanStage.Sca
                 keys,
                 slices.stream()
                         .flatMap(slice -> Stream.ofNullable(slice.repeated()))
-                        .toList());
+                        .toList(),
+                slices.stream().flatMap(slice -> slice.locators().stream()).toList());
         if (!Collisions.couldExplain(keys.repeats(), keys.count())) {
             return completedFuture(found);
         }
@@ -117,7 +120,7 @@ record KeyCheck(Session session, TaskFailures failures, int shard, ScanStage.Sca
                         .toList())
                 .thenApply(settled -> settled.contains(false)
                         ? found
-                        : new Repeats(new Judge.Searched(keys.count(), keys.sum(), 0), List.of()));
+                        : new Repeats(new Judge.Searched(keys.count(), keys.sum(), 0), List.of(), found.locators()));
     }
 
     /** It takes two reads, since one misread key would make a doubled key look like two. */

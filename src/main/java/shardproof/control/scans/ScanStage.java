@@ -1,5 +1,6 @@
 package shardproof.control.scans;
 
+import shardproof.reconcile.KeyLocator;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
@@ -132,9 +133,10 @@ public record ScanStage(
      *
      * @param repeated the objects that name the first of the repeats among the {@code keys}
      * @param summaries add up to those of its scans
+     * @param locators for the index of its scans, if it has any
      */
-    public record Source(Scans scans, Judge.Searched keys, List<Ref> repeated, List<Ref> summaries) {
-        public static final Source NONE = new Source(Scans.NONE, Judge.Searched.NONE, List.of(), List.of());
+    public record Source(Scans scans, Judge.Searched keys, List<Ref> repeated, List<Ref> summaries, List<KeyLocator> locators) {
+        public static final Source NONE = new Source(Scans.NONE, Judge.Searched.NONE, List.of(), List.of(), List.of());
 
         public long fingerprints() {
             return keys.count();
@@ -197,7 +199,7 @@ public record ScanStage(
             CompletableFuture<KeyCheck.Repeats> keys = new KeyCheck(session, failures, shard, scans).run();
             CompletableFuture<List<Ref>> sums = new SummaryMerges(session, failures).ofSource(shard, scans);
             return keys.thenCombine(
-                    sums, (found, summaries) -> new Source(scans, found.keys(), found.first(), summaries));
+                    sums, (found, summaries) -> new Source(scans, found.keys(), found.first(), summaries, found.locators()));
         });
     }
 

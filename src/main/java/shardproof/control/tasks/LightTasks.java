@@ -41,7 +41,7 @@ record LightTasks(boolean remote) {
     /** These read nothing but the work store, and any worker may run them. */
     static boolean isSmallStepOfShard(Task<?> task) {
         return switch (task) {
-            case CompareTask.CheckUnique check -> check.shardRows() <= MOST_ROWS;
+            case CompareTask.CheckUnique check -> check.subject().shardRows() <= MOST_ROWS;
             case CompareTask.Compare compare ->
                 compare.source().size() + compare.archive().size() <= MOST_OBJECTS && compare.cap() <= MOST_CAP;
             case ManifestTask.Inspect inspect -> inspect.parts() <= MOST_OBJECTS;

@@ -86,6 +86,14 @@ public final class DrillDown {
         }
     }
 
+    /** What the tasks that read one side again are to look for, and in which {@code groups} of its index if that is known. */
+    private record Guide(Ref leads, @Nullable Ref groups) {
+        CompareTask.Extract task(Side side, ScanStage.Scans batch, int firstRun) {
+            var located = groups == null ? null : new CompareTask.Located(groups, firstRun);
+            return new CompareTask.Extract(side, batch.stored(), batch.bytes(), leads, located);
+        }
+    }
+
     /** What one read has written for a shard, and its size. */
     private record Written(Join.Input input, int bytes) {}
 
@@ -132,8 +140,8 @@ public final class DrillDown {
                 FileRole.ARCHIVE,
                 archive,
                 Json.sha256(leads),
-                Suppliers.memoize(
-                        () -> session.run(new CompareTask.Collect(leads)).thenApply(CompareResult.Collected::leads)));
+                Suppliers.memoize(() -> session.run(new CompareTask.Collect(leads))
+                        .thenApply(collected -> new Guide(collected.leads(), null))));
         // Each of the archive's runs has records of many shards.
         CompletableFuture<List<Ref>> packed = fromArchive.thenCompose(written -> {
             List<Ref> reads = written.values().stream()
@@ -152,7 +160,7 @@ public final class DrillDown {
                             shard,
                             progress.subject().source().scans(),
                             own.sha256(),
-                            () -> CompletableFuture.completedFuture(own))
+                            Suppliers.memoize(() -> locate(progress.subject().source(), own)))
                     .thenCombine(fromArchive, (source, archived) -> {
                         List<Written> both = new ArrayList<>(source.get(shard));
                         both.addAll(archived.get(shard));
@@ -165,23 +173,34 @@ public final class DrillDown {
         });
     }
 
+    private CompletableFuture<Guide> locate(ScanStage.Source source, Ref leads) {
+        if (source.locators().isEmpty()) {
+            return CompletableFuture.completedFuture(new Guide(leads, null));
+        }
+        int runs = source.scans().index().size();
+        return session.run(new CompareTask.LocateKeys(source.locators(), runs, leads))
+                .thenApply(located -> new Guide(leads, located.leads()));
+    }
+
     /** Reads one side again, and returns what was written by shard. */
     private CompletableFuture<ListMultimap<Integer, Written>> extract(
-            int owner, ScanStage.Scans scans, String leadsId, Supplier<CompletableFuture<Ref>> leads) {
+            int owner, ScanStage.Scans scans, String leadsId, Supplier<CompletableFuture<Guide>> guide) {
         Side side = Side.of(owner);
-        int cap = session.job.offenderCap();
         List<ScanStage.Scans> batches = scans.batches(sides.listing().bytes());
-        return failures.all(batches.stream()
-                        .map(batch -> session.scans.watchSecondRead(
-                                owner,
-                                session.run(
-                                        owner,
-                                        CompareTask.Extract.class,
-                                        sides.identityOf(List.of(batch.stored(), leadsId, cap)),
-                                        () -> leads.get()
-                                                .thenApply(ref -> new CompareTask.Extract(
-                                                        side, batch.stored(), batch.bytes(), ref)))))
-                        .toList())
+        List<CompletableFuture<CompareResult.Extracted>> reads = new ArrayList<>();
+        int runs = 0;
+        for (ScanStage.Scans batch : batches) {
+            int firstRun = runs;
+            reads.add(session.scans.watchSecondRead(
+                    owner,
+                    session.run(
+                            owner,
+                            CompareTask.Extract.class,
+                            sides.identityOf(List.of(batch.stored(), leadsId, session.job.offenderCap())),
+                            () -> guide.get().thenApply(known -> known.task(side, batch, firstRun)))));
+            runs += batch.index().size();
+        }
+        return failures.all(reads)
                 .thenApply(extracted -> {
                     if (side == Side.ARCHIVE) {
                         Streams.forEachPair(batches.stream(), extracted.stream(), this::noteDrilled);

@@ -25,6 +25,7 @@ public final class CompareRunner {
             case CompareTask.FindLater task -> new LaterSearch(context, stores, reader, task).run();
             case CompareTask.NameKeys task -> new LaterRows(context, stores, reader).name(task);
             case CompareTask.CheckUnique task -> reconciliations.checkUnique(task);
+            case CompareTask.LocateKeys task -> reconciliations.locate(task);
             case CompareTask.Regroup task -> reconciliations.regroup(task);
             case CompareTask.Merge task -> reconciliations.merge(task);
             case CompareTask.Compare task -> reconciliations.compare(task);

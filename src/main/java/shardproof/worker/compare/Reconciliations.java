@@ -19,6 +19,7 @@ import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Join;
 import shardproof.reconcile.KeyTable;
+import shardproof.reconcile.KeyLocator;
 import shardproof.reconcile.Leads;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.OffenderList;
@@ -42,21 +43,18 @@ import shardproof.workstore.Scratch;
 /** The tasks that work on what scans have left in scratch. */
 public record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evidence) {
     CompareResult.Checked checkUnique(CompareTask.CheckUnique task) throws IOException {
-        return new CompareResult.Checked(findRepeats(task).withFactors(context.factorsChecksum()));
+        scratch.unpack(task.packs(), Set.copyOf(task.subject().runs()), context.budgetBytes / 4);
+        try (SpillDirectory own = context.newOwnDisk()) {
+            Uniqueness.Finding found =
+                    Uniqueness.check(scratch, task.subject(), task.cap(), context.budgetBytes, own.folder);
+            return new CompareResult.Checked(found.withFactors(context.factorsChecksum()));
+        }
     }
 
-    private Uniqueness.Finding findRepeats(CompareTask.CheckUnique task) throws IOException {
-        List<Ref> runs = task.runs();
-        long rows = task.shardRows();
-        long budget = context.budgetBytes;
-        scratch.unpack(task.packs(), Set.copyOf(runs), budget / 4);
-        if (!Uniqueness.tooScattered(scratch, runs, rows, task.slice(), budget)) {
-            return Uniqueness.check(scratch, runs, rows, task.slice(), task.cap(), budget);
-        }
-        try (SpillDirectory own = context.newOwnDisk()) {
-            return Uniqueness.gatherAndCheck(
-                    scratch, runs, rows, task.slice(), task.cap(), budget, own.scratch, task.regrouped());
-        }
+    CompareResult.Collected locate(CompareTask.LocateKeys task) throws IOException {
+        List<Long> keys = Leads.read(scratch, task.leads()).getFirst().keys();
+        return new CompareResult.Collected(
+                KeyLocator.locate(scratch, task.locators(), task.runs(), keys).store(scratch));
     }
 
     CompareResult.Regrouped regroup(CompareTask.Regroup task) throws IOException {

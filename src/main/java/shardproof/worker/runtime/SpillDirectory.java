@@ -13,8 +13,7 @@ public final class SpillDirectory implements AutoCloseable {
     private static final String FOLDER = "gathered";
 
     public final Scratch scratch;
-
-    private final Path folder;
+    public final Path folder;
 
     SpillDirectory(Store store, Path workerFolder, LongConsumer onRead) {
         folder = workerFolder

@@ -57,7 +57,7 @@ public record SecondRead(TaskContext context, TaskStores stores, InputReader rea
         SecondTables tables = new SecondTables(scratch, wanted, context.job.offenderCap(), context.budgetBytes / 2);
         RowCountdown countdown = new RowCountdown(wanted);
         try (FileParser parser = new FileParser(context, countdown)) {
-            read(Target.find(context, stores, task.scans(), wanted), (target, rows, role) -> {
+            read(Target.find(context, stores, task.scans(), wanted, task.located()), (target, rows, role) -> {
                 countdown.beginFile(target);
                 records.beginFile(target.file().path());
                 parser.parse(rows.apply(role), target.mostHelpers(), role, target.rowGroups(), (_, batch) -> {

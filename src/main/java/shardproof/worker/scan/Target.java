@@ -1,5 +1,7 @@
 package shardproof.worker.scan;
 
+import shardproof.reconcile.RunGroups;
+import shardproof.task.CompareTask;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -50,6 +52,11 @@ public record Target(
     /** A remote file up to this size is fetched with one request, while earlier ones are parsed. */
     private static final long MOST_WHOLE_REMOTE_BYTES = 8 << 20;
 
+    /** Looks for the wanted keys in one run of an index. */
+    private interface Search {
+        void in(Ref run, Consumer<KeyIndex.Place> found) throws IOException;
+    }
+
     /** Every file of the scans. */
     public static List<Target> all(
             TaskContext context, TaskStores stores, List<Task.Stored> scans, @Nullable Multiset<Integer> wantedRows)
@@ -67,15 +74,44 @@ public record Target(
     /** The files of the scans that may hold a wanted row. */
     public static List<Target> find(TaskContext context, TaskStores stores, List<Task.Stored> scans, Wanted wanted)
             throws IOException {
+        return find(context, stores, scans, wanted, null);
+    }
+
+    /** The same, and it reads only what has been {@code located} of a source's index. */
+    static List<Target> find(
+            TaskContext context,
+            TaskStores stores,
+            List<Task.Stored> scans,
+            Wanted wanted,
+            CompareTask.@Nullable Located located)
+            throws IOException {
+        Scratch scratch = stores.scratch();
+        RunGroups groups = located != null
+                ? RunGroups.read(scratch, located.groups())
+                : wanted.side() == Side.SOURCE ? RunGroups.of(wanted) : new RunGroups();
+        Map<Ref, BitSet> groupsByRun = new HashMap<>();
+        int number = located == null ? 0 : located.firstRun();
+        for (Task.Stored scan : scans) {
+            for (Ref run : scan.index()) {
+                groupsByRun.computeIfAbsent(run, _ -> new BitSet()).or(groups.in(number++));
+            }
+        }
+        long heldBytes = context.budgetBytes / 2;
+        Search search = (run, found) -> {
+            switch (wanted.side()) {
+                case ARCHIVE -> ArchiveIndex.find(scratch, run, wanted, heldBytes, found);
+                case SOURCE ->
+                    SourceIndex.find(scratch, run, requireNonNull(groupsByRun.get(run)), wanted, heldBytes, found);
+            }
+        };
+        // A search holds a part of one run at a time, which is small for a few keys.
+        long searchBytes = wanted.side() == Side.SOURCE && wanted.hasFewKeys() ? SMALL_SEARCH_BYTES : heldBytes;
         List<Target> targets = new ArrayList<>();
-        // A search holds one run of an index at a time, or a small part of it for a few keys.
-        long searchBytes =
-                wanted.side() == Side.SOURCE && wanted.hasFewKeys() ? SMALL_SEARCH_BYTES : context.budgetBytes / 2;
-        new ReadAhead(stores.scratch().readAhead().requests(), context.budgetBytes)
+        new ReadAhead(scratch.readAhead().requests(), context.budgetBytes)
                 .forEach(
                         scans,
                         _ -> searchBytes,
-                        scan -> find(context, stores, scan, wanted),
+                        scan -> findIn(context, stores, scan, wanted, search),
                         (_, found) -> targets.addAll(found));
         return targets;
     }
@@ -120,7 +156,7 @@ public record Target(
                 : Math.min(bySize, wantedRows.elementSet().size() - 1);
     }
 
-    private static List<Target> find(TaskContext context, TaskStores stores, Task.Stored scan, Wanted wanted)
+    private static List<Target> findIn(TaskContext context, TaskStores stores, Task.Stored scan, Wanted wanted, Search search)
             throws IOException {
         Scratch scratch = stores.scratch();
         Map<Integer, Multiset<Integer>> rowsBySerial = new HashMap<>();
@@ -128,7 +164,7 @@ public record Target(
                 .computeIfAbsent(place.serial(), _ -> HashMultiset.create())
                 .add(place.rowGroup());
         for (Ref ref : wanted.hasKeys() ? scan.index() : List.<Ref>of()) {
-            search(scratch, ref, wanted, context.budgetBytes / 2, found);
+            search.in(ref, found);
         }
         List<Target> targets = new ArrayList<>();
         if (rowsBySerial.isEmpty() && !wanted.hasBuckets()) {
@@ -151,24 +187,6 @@ public record Target(
             }
         }
         return targets;
-    }
-
-    private static void search(
-            Scratch scratch, Ref run, Wanted wanted, long budgetBytes, Consumer<KeyIndex.Place> found)
-            throws IOException {
-        boolean archive = wanted.side() == Side.ARCHIVE;
-        if (wanted.needsWholeIndex()) {
-            scratch.forEach(
-                    run,
-                    budgetBytes,
-                    archive
-                            ? block -> ArchiveIndex.find(block, wanted, found)
-                            : block -> SourceIndex.find(block, wanted, found));
-        } else if (archive) {
-            ArchiveIndex.find(scratch.open(run), wanted, found);
-        } else {
-            SourceIndex.find(scratch, scratch.open(run), wanted, found);
-        }
     }
 
     /** Gives the split of each identity on the scan's page. */

@@ -15,7 +15,7 @@ class FairQueueTest {
     @Test
     void aWorkerThatIsGivenNothingIsHeldAgainstOneTaskOnly() {
         FairQueue queue = new FairQueue();
-        var read = new CompareTask.Extract(Side.SOURCE, List.of(), 1, new Ref("", 4));
+        var read = new CompareTask.Extract(Side.SOURCE, List.of(), 1, new Ref("", 4), null);
         for (int number = 0; number < 100; number++) {
             var assignment = new Assignment("task-" + number, "notes", "", read, false);
             var task = new OpenTask(assignment, number, null, WorkerChoice.avoiding(Set.of("worker-" + number)));
