@@ -70,8 +70,7 @@ final class KeyBins {
 
     /** How many top bits choose a bin. */
     static int bitsFor(long shardRows) {
-        return Math.clamp(
-                Long.SIZE - Long.numberOfLeadingZeros(shardRows / BIN_ROWS), Byte.SIZE, KeyLocator.MOST_BITS);
+        return Math.clamp(Long.SIZE - Long.numberOfLeadingZeros(shardRows / BIN_ROWS), Byte.SIZE, KeyLocator.MOST_BITS);
     }
 
     /** No locator has more blocks than this, unless its bins are far too empty. */

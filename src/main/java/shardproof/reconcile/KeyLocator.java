@@ -1,13 +1,12 @@
 package shardproof.reconcile;
 
-import com.google.common.collect.Streams;
-import com.google.common.collect.Lists;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.ArrayListMultimap;
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -15,11 +14,10 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.IntConsumer;
-import shardproof.workstore.Block;
 import shardproof.workstore.Ref;
 import shardproof.workstore.Scratch;
 
@@ -83,8 +81,8 @@ public record KeyLocator(Ref ref, int bits, int firstBin, int lastBin) {
                             lookups,
                             _ -> 0,
                             lookup -> lookup.object.read(lookup.bin),
-                            (lookup, block) ->
-                                    lookup.keys.forEach(key -> find(block, lookup.bits, key, run -> found.add(run, key))));
+                            (lookup, block) -> lookup.keys.forEach(
+                                    key -> find(block, lookup.bits, key, run -> found.add(run, key))));
         }
         return found;
     }
@@ -93,7 +91,7 @@ public record KeyLocator(Ref ref, int bits, int firstBin, int lastBin) {
     static ByteBuffer encode(long[] rows, int size, int bits, KeyPartitions partitions) {
         Packer out = new Packer().count(size);
         ByteBuffer room = out.room(size * Character.BYTES + size / 8);
-        putTags(rows, size, Long.SIZE - bits - Character.SIZE, room.array(), room.position());
+        putTags(rows, size, Long.SIZE - bits - Character.SIZE, room.array(), room.arrayOffset() + room.position());
         room.position(room.position() + size * Character.BYTES);
         int runShift = Long.SIZE - partitions.bits;
         for (int from = 0, to; from < size; from = to) {

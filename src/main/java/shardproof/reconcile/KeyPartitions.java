@@ -49,14 +49,14 @@ final class KeyPartitions implements AutoCloseable {
     /** For about so many rows of some groups of a {@link SourceIndex}. It uses {@code mostBits} at most, and at least a group's. */
     KeyPartitions(int firstGroup, int lastGroup, long rows, int mostBits, long budgetBytes, Path folder) {
         int groups = lastGroup - firstGroup + 1;
-        int furtherBits =
-                Math.min(mostBits - Byte.SIZE, Integer.numberOfTrailingZeros(Integer.highestOneBit(MOST_PARTITIONS / groups)));
+        int furtherBits = Math.min(
+                mostBits - Byte.SIZE, Integer.numberOfTrailingZeros(Integer.highestOneBit(MOST_PARTITIONS / groups)));
         int count = groups << furtherBits;
         bits = Byte.SIZE + furtherBits;
         first = firstGroup << furtherBits;
         end = first + count;
-        chunkRows = Math.clamp(
-                Math.min(rows / 8, budgetBytes / 2 / Long.BYTES) / count, LEAST_CHUNK_ROWS, MOST_CHUNK_ROWS);
+        chunkRows =
+                Math.clamp(Math.min(rows / 8, budgetBytes / 2 / Long.BYTES) / count, LEAST_CHUNK_ROWS, MOST_CHUNK_ROWS);
         open = new long[count][chunkRows];
         sizes = new int[count];
         full = Stream.generate(Full::new).limit(count).toList();

@@ -30,7 +30,7 @@ public record Leads(
 
     /** The leads of all the shards in an object. */
     public static List<Leads> read(Scratch scratch, Ref stored) throws IOException {
-        return scratch.open(stored).read(0, Integer.MAX_VALUE).stream()
+        return scratch.load(stored).read(0, Integer.MAX_VALUE).stream()
                 .map(Leads::of)
                 .toList();
     }

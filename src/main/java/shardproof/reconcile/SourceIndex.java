@@ -1,7 +1,5 @@
 package shardproof.reconcile;
 
-import shardproof.workstore.Ref;
-import java.util.BitSet;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -9,11 +7,13 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import shardproof.workstore.Block;
+import shardproof.workstore.Ref;
 import shardproof.workstore.Scratch;
 
 /**

@@ -1,22 +1,15 @@
 package shardproof.reconcile;
 
-import java.util.Objects;
-import java.nio.file.Path;
-import static com.google.common.base.Preconditions.checkState;
-
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.workstore.Block;
 import shardproof.workstore.Draft;
@@ -120,7 +113,11 @@ public final class Uniqueness {
                 runsRead[0]++;
             });
             var bins = new KeyBins(
-                    partitions, subject.shardRows, budgetBytes / 3, subject.locates ? locator : null, found::noteRepeat);
+                    partitions,
+                    subject.shardRows,
+                    budgetBytes / 3,
+                    subject.locates ? locator : null,
+                    found::noteRepeat);
             bins.searchAll();
             return found.finding(scratch, bins);
         }

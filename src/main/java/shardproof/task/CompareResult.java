@@ -1,6 +1,5 @@
 package shardproof.task;
 
-import shardproof.reconcile.KeyLocator;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Join;
+import shardproof.reconcile.KeyLocator;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.OffenderList;
 import shardproof.reconcile.RunWriter;

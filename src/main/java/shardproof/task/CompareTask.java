@@ -1,16 +1,16 @@
 package shardproof.task;
 
-import shardproof.reconcile.KeyLocator;
-import shardproof.reconcile.Uniqueness;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import shardproof.manifest.Page;
 import shardproof.reconcile.Join.Input;
+import shardproof.reconcile.KeyLocator;
 import shardproof.reconcile.Side;
 import shardproof.reconcile.Slice;
 import shardproof.reconcile.SourceKeys;
+import shardproof.reconcile.Uniqueness;
 import shardproof.workstore.Ref;
 
 /** Compares the scanned sides, and names the keys on which they differ. */
@@ -95,8 +95,12 @@ public sealed interface CompareTask<R extends Result> extends Task<R> {
      * @param bytes of all the scans' files
      */
     @JsonTypeName("extract")
-    record Extract(Side side, List<Stored> scans, long bytes, Ref leads, @Nullable Located located)
-            implements CompareTask<CompareResult.Extracted>, Kept<CompareResult.Extracted> {}
+    record Extract(
+            Side side,
+            List<Stored> scans,
+            long bytes,
+            Ref leads,
+            @Nullable Located located) implements CompareTask<CompareResult.Extracted>, Kept<CompareResult.Extracted> {}
 
     /** Names the keys on which the tables that a second read has built differ, and adds those of {@code leads}. */
     @JsonTypeName("decode")

@@ -1,6 +1,5 @@
 package shardproof.workstore;
 
-import java.util.function.IntPredicate;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
 import java.io.EOFException;
@@ -20,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import shardproof.common.Json;
@@ -413,7 +413,9 @@ public final class Scratch {
                             piece -> offsets[piece.to] - offsets[piece.from],
                             piece -> blocks(piece.from, piece.to),
                             (_, blocks) -> {
-                                blocks.stream().filter(block -> wanted.test(block.id())).forEach(sink);
+                                blocks.stream()
+                                        .filter(block -> wanted.test(block.id()))
+                                        .forEach(sink);
                                 start = entries;
                             });
         }

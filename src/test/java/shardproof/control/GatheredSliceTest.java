@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import shardproof.reconcile.Uniqueness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 import static shardproof.control.Site.offenders;
@@ -22,6 +21,7 @@ import shardproof.api.Api;
 import shardproof.api.JobStatus;
 import shardproof.control.WatchedStore.Moment;
 import shardproof.reconcile.Offender;
+import shardproof.reconcile.Uniqueness;
 import shardproof.store.Store;
 import shardproof.store.Stores;
 import shardproof.task.Assignment;
@@ -99,7 +99,12 @@ class GatheredSliceTest extends OnSite {
             case CompareTask.CheckUnique check ->
                 new CompareTask.CheckUnique(
                         check.shard(),
-                        new Uniqueness.Subject(check.subject().runs(), STATED_ROWS, check.subject().slice(), false, true),
+                        new Uniqueness.Subject(
+                                check.subject().runs(),
+                                STATED_ROWS,
+                                check.subject().slice(),
+                                false,
+                                true),
                         check.cap(),
                         List.of());
             case CompareTask.Join join ->

@@ -1,6 +1,5 @@
 package shardproof.load;
 
-import shardproof.reconcile.KeyLocator;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Maps;
 import java.util.Collection;
@@ -32,6 +31,7 @@ import shardproof.reconcile.Collisions;
 import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Join;
+import shardproof.reconcile.KeyLocator;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.OffenderList;
 import shardproof.reconcile.RunWriter;
@@ -269,7 +269,9 @@ record Answers(
                 .ints(
                         2 * repeats,
                         0,
-                        subject.regrouped() ? (int) runs(estate) / 2 : subject.runs().size())
+                        subject.regrouped()
+                                ? (int) runs(estate) / 2
+                                : subject.runs().size())
                 .boxed()
                 .toList();
         List<KeyLocator> locators = LongStream.iterate(
@@ -278,7 +280,8 @@ record Answers(
                         left -> left - LOCATOR_BYTES)
                 .mapToObj(left -> {
                     long own = Math.min(left, LOCATOR_BYTES);
-                    var ref = new Ref(name(List.of(task.shard(), slice), left), (int) (own / LOCATOR_BYTES_PER_INDEX_BYTE), own);
+                    var ref = new Ref(
+                            name(List.of(task.shard(), slice), left), (int) (own / LOCATOR_BYTES_PER_INDEX_BYTE), own);
                     return new KeyLocator(ref, 0, 0, 0);
                 })
                 .toList();

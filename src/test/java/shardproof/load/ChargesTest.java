@@ -1,6 +1,5 @@
 package shardproof.load;
 
-import shardproof.reconcile.Uniqueness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -30,6 +29,7 @@ import shardproof.manifest.Span;
 import shardproof.reconcile.RandomRows;
 import shardproof.reconcile.Slice;
 import shardproof.reconcile.SourceIndex;
+import shardproof.reconcile.Uniqueness;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
 import shardproof.store.Stores;

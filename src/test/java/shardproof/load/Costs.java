@@ -1,8 +1,5 @@
 package shardproof.load;
 
-import shardproof.workstore.Scratch;
-import shardproof.reconcile.Uniqueness;
-import shardproof.reconcile.KeyLocator;
 import com.google.common.collect.Streams;
 import java.util.Collection;
 import java.util.List;
@@ -10,8 +7,10 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import shardproof.manifest.Page;
 import shardproof.reconcile.Digest;
+import shardproof.reconcile.KeyLocator;
 import shardproof.reconcile.Side;
 import shardproof.reconcile.Summary;
+import shardproof.reconcile.Uniqueness;
 import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
 import shardproof.task.CustodyTask;
@@ -26,6 +25,7 @@ import shardproof.task.ScanTask;
 import shardproof.task.ScratchTask;
 import shardproof.task.Task;
 import shardproof.workstore.Ref;
+import shardproof.workstore.Scratch;
 
 /**
  * What a task would take on a real worker beside S3. The CPU figures round up what {@link StepTimes} measures. The
@@ -169,12 +169,15 @@ record Costs(Answers answers, double compression) {
                 Uniqueness.Subject subject = task.subject();
                 long rows = Answers.share(subject.shardRows(), subject.slice());
                 long runs = subject.runs().size();
-                List<KeyLocator> locators = ((CompareResult.Checked) result).finding().locators();
+                List<KeyLocator> locators =
+                        ((CompareResult.Checked) result).finding().locators();
                 long requests =
                         runs + (task.packs().isEmpty() ? runs : task.packs().size()) + locators.size();
                 long bytes = Answers.bytes(subject.runs(), subject.slice())
                         + subject.runs().stream().mapToLong(Ref::indexBytes).sum()
-                        + locators.stream().mapToLong(each -> each.ref().bytes()).sum();
+                        + locators.stream()
+                                .mapToLong(each -> each.ref().bytes())
+                                .sum();
                 double coreSeconds = (double) rows * CHECKED_ROW_CORE_SECONDS
                         + (double) requests * REQUEST_CORE_SECONDS
                         + (double) bytes * DOWNLOAD_CORE_SECONDS_PER_BYTE;
@@ -184,12 +187,16 @@ record Costs(Answers answers, double compression) {
             // The keys are as many in any shard, so this is not sped up.
             case CompareTask.LocateKeys task ->
                 onScratch(
-                        3L + task.locators().size() + Answers.DAMAGED_KEYS,
+                        2L + task.locators().size() + Answers.DAMAGED_KEYS,
                         (long) Answers.DAMAGED_KEYS * LOCATOR_BLOCK_BYTES
-                                + task.locators().stream().mapToLong(each -> each.ref().indexBytes()).sum());
+                                + task.locators().stream()
+                                        .mapToLong(each -> each.ref().indexBytes())
+                                        .sum());
             case CompareTask.Extract task -> {
                 double rows = (double) answers.rows(task);
-                List<Ref> runs = task.scans().stream().flatMap(scan -> scan.index().stream()).toList();
+                List<Ref> runs = task.scans().stream()
+                        .flatMap(scan -> scan.index().stream())
+                        .toList();
                 double bytes = (double) runs.stream().mapToLong(Ref::bytes).sum();
                 // With a thousand keys a shard all of a run is read, unless few shards of the archive are searched.
                 boolean whole = task.side() == Side.SOURCE || answers.damaged().size() > 4;
@@ -200,12 +207,14 @@ record Costs(Answers answers, double compression) {
                         .sum();
                 double searchedShare = 1;
                 if (task.located() != null) {
-                    double keys = LEADS_PER_KEY * Answers.DAMAGED_KEYS * rows * estate.shards() / (double) estate.rows();
+                    double keys =
+                            LEADS_PER_KEY * Answers.DAMAGED_KEYS * rows * estate.shards() / (double) estate.rows();
                     searchedShare = -Math.expm1(-keys / (double) runs.size() / Answers.RUN_BLOCKS);
                     searches = 1 + runs.size() + Math.round(searchedShare * runs.size() * Answers.RUN_BLOCKS);
-                    bytes = searchedShare * bytes + (double) runs.stream().mapToLong(Ref::indexBytes).sum();
+                    bytes = searchedShare * bytes
+                            + (double) runs.stream().mapToLong(Ref::indexBytes).sum();
                 }
-                long requests = 3 + 2L * task.scans().size() + searches;
+                long requests = 2 + 2L * task.scans().size() + searches;
                 double rowsAgain = answers.filesReadAgain(task)
                         * (double) new Estate.Side(estate, task.side() == Side.ARCHIVE).fileRows();
                 double coreSeconds = searchedShare * rows * SEARCHED_ROW_CORE_SECONDS

@@ -1,6 +1,5 @@
 package shardproof.load;
 
-import shardproof.reconcile.Uniqueness;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Stopwatch;
 import com.sun.management.OperatingSystemMXBean;
@@ -28,6 +27,7 @@ import shardproof.reconcile.RandomRows;
 import shardproof.reconcile.Slice;
 import shardproof.reconcile.SourceIndex;
 import shardproof.reconcile.Summary;
+import shardproof.reconcile.Uniqueness;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
 import shardproof.task.Assignment;
@@ -137,7 +137,8 @@ final class StepTimes {
         }
         var checked = (CompareResult.Checked) time(
                 "Check a 256th of a shard's keys",
-                new CompareTask.CheckUnique(0, new Uniqueness.Subject(runs, shardRows, slice, false, true), 1000, List.of()));
+                new CompareTask.CheckUnique(
+                        0, new Uniqueness.Subject(runs, shardRows, slice, false, true), 1000, List.of()));
         Preconditions.checkState(checked.finding().rows() == (long) sliceRows * runs.size(), "%s", checked);
     }
 

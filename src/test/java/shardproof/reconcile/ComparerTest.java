@@ -1,11 +1,11 @@
 package shardproof.reconcile;
 
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.scan.RowBatch.BUCKETS;
 
 import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -200,7 +200,12 @@ class ComparerTest {
     private Comparison compare() throws IOException {
         SourceIndex index = new SourceIndex(scratch, AMPLE);
         index.add(0, 0, new Rows(source));
-        Uniqueness.Finding finding = Uniqueness.check(scratch, new Uniqueness.Subject(index.finish(), source.size(), Slice.ALL, false, false), CAP, AMPLE, Path.of("unused"));
+        Uniqueness.Finding finding = Uniqueness.check(
+                scratch,
+                new Uniqueness.Subject(index.finish(), source.size(), Slice.ALL, false, false),
+                CAP,
+                AMPLE,
+                Path.of("unused"));
         List<Long> repeated = Uniqueness.readRepeated(
                 scratch, Stream.ofNullable(finding.repeated()).toList());
         return new Comparer(SHARD, CAP, stored(source), stored(archive), false)

@@ -27,7 +27,8 @@ class RepeatSearchTest {
             int size = 0;
             long sum = 0;
             for (int left = random.nextInt(30); left > 0; left--) {
-                for (int index : random.ints(random.nextInt(600), 0, pool.length).toArray()) {
+                for (int index :
+                        random.ints(random.nextInt(600), 0, pool.length).toArray()) {
                     long value = pool[index] & varyingBits;
                     bin[size++] = value;
                     sum += value;

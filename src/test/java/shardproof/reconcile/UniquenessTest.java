@@ -1,6 +1,5 @@
 package shardproof.reconcile;
 
-import shardproof.reconcile.Uniqueness.Subject;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -22,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.reconcile.Rows.One;
+import shardproof.reconcile.Uniqueness.Subject;
 import shardproof.workstore.Draft;
 import shardproof.workstore.MemoryStore;
 import shardproof.workstore.Ref;
@@ -225,11 +225,13 @@ class UniquenessTest {
             locators.addAll(found.locators());
             sum += found.keySum();
         }
-        List<Long> sought = byRun.stream().flatMap(rows -> rows.stream().limit(10)).toList();
+        List<Long> sought =
+                byRun.stream().flatMap(rows -> rows.stream().limit(10)).toList();
 
         RunGroups groups = RunGroups.read(
                 scratch,
-                KeyLocator.locate(scratch, locators, runCount, shortened(sought)).store(scratch));
+                KeyLocator.locate(scratch, locators, runCount, shortened(sought))
+                        .store(scratch));
 
         assertThat(sum).isEqualTo(byRun.stream().flatMap(List::stream).reduce(0L, Long::sum));
         for (int run = 0; run < runCount; run++) {

@@ -1,6 +1,5 @@
 package shardproof.control.scans;
 
-import shardproof.reconcile.KeyLocator;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Suppliers;
@@ -16,6 +15,7 @@ import shardproof.common.Json;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.tasks.Session;
 import shardproof.reconcile.Collisions;
+import shardproof.reconcile.KeyLocator;
 import shardproof.reconcile.Slice;
 import shardproof.reconcile.Uniqueness;
 import shardproof.rules.Judge;
@@ -69,7 +69,10 @@ record KeyCheck(Session session, TaskFailures failures, int shard, ScanStage.Sca
                     List.of(runsId, slice),
                     () -> input.get()
                             .thenApply(own -> new CompareTask.CheckUnique(
-                                    shard, new Uniqueness.Subject(own.runs(), rows, slice, regrouped, locates), cap, own.packs())))));
+                                    shard,
+                                    new Uniqueness.Subject(own.runs(), rows, slice, regrouped, locates),
+                                    cap,
+                                    own.packs())))));
         }
         return failures.all(checks)
                 .thenCompose(all -> withoutCollisions(Lists.transform(all, CompareResult.Checked::finding)));

@@ -1,6 +1,5 @@
 package shardproof.control.scans;
 
-import shardproof.reconcile.KeyLocator;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
@@ -26,6 +25,7 @@ import shardproof.manifest.Node;
 import shardproof.manifest.Page;
 import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;
+import shardproof.reconcile.KeyLocator;
 import shardproof.rules.Judge;
 import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
@@ -135,7 +135,8 @@ public record ScanStage(
      * @param summaries add up to those of its scans
      * @param locators for the index of its scans, if it has any
      */
-    public record Source(Scans scans, Judge.Searched keys, List<Ref> repeated, List<Ref> summaries, List<KeyLocator> locators) {
+    public record Source(
+            Scans scans, Judge.Searched keys, List<Ref> repeated, List<Ref> summaries, List<KeyLocator> locators) {
         public static final Source NONE = new Source(Scans.NONE, Judge.Searched.NONE, List.of(), List.of(), List.of());
 
         public long fingerprints() {
@@ -199,7 +200,8 @@ public record ScanStage(
             CompletableFuture<KeyCheck.Repeats> keys = new KeyCheck(session, failures, shard, scans).run();
             CompletableFuture<List<Ref>> sums = new SummaryMerges(session, failures).ofSource(shard, scans);
             return keys.thenCombine(
-                    sums, (found, summaries) -> new Source(scans, found.keys(), found.first(), summaries, found.locators()));
+                    sums,
+                    (found, summaries) -> new Source(scans, found.keys(), found.first(), summaries, found.locators()));
         });
     }
 

@@ -200,19 +200,18 @@ public final class DrillDown {
                             () -> guide.get().thenApply(known -> known.task(side, batch, firstRun)))));
             runs += batch.index().size();
         }
-        return failures.all(reads)
-                .thenApply(extracted -> {
-                    if (side == Side.ARCHIVE) {
-                        Streams.forEachPair(batches.stream(), extracted.stream(), this::noteDrilled);
-                    }
-                    ListMultimap<Integer, Written> byShard =
-                            MultimapBuilder.treeKeys().arrayListValues().build();
-                    extracted.stream().flatMap(each -> each.runs().stream()).forEach(run -> {
-                        Join.Input input = Join.Input.of(run, side);
-                        run.bytes().forEach((shard, bytes) -> byShard.put(shard, new Written(input, bytes)));
-                    });
-                    return byShard;
-                });
+        return failures.all(reads).thenApply(extracted -> {
+            if (side == Side.ARCHIVE) {
+                Streams.forEachPair(batches.stream(), extracted.stream(), this::noteDrilled);
+            }
+            ListMultimap<Integer, Written> byShard =
+                    MultimapBuilder.treeKeys().arrayListValues().build();
+            extracted.stream().flatMap(each -> each.runs().stream()).forEach(run -> {
+                Join.Input input = Join.Input.of(run, side);
+                run.bytes().forEach((shard, bytes) -> byShard.put(shard, new Written(input, bytes)));
+            });
+            return byShard;
+        });
     }
 
     private void noteDrilled(ScanStage.Scans batch, CompareResult.Extracted found) {

@@ -1,7 +1,5 @@
 package shardproof.worker.scan;
 
-import shardproof.reconcile.RunGroups;
-import shardproof.task.CompareTask;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -21,12 +19,14 @@ import shardproof.reconcile.ArchiveIndex;
 import shardproof.reconcile.BlockChecksums;
 import shardproof.reconcile.FileRecord;
 import shardproof.reconcile.KeyIndex;
+import shardproof.reconcile.RunGroups;
 import shardproof.reconcile.Side;
 import shardproof.reconcile.SourceIndex;
 import shardproof.reconcile.Summary;
 import shardproof.reconcile.Wanted;
 import shardproof.store.StoredFile;
 import shardproof.store.Stores;
+import shardproof.task.CompareTask;
 import shardproof.task.Task;
 import shardproof.worker.listing.FileLists;
 import shardproof.worker.read.FileParser;
@@ -156,8 +156,8 @@ public record Target(
                 : Math.min(bySize, wantedRows.elementSet().size() - 1);
     }
 
-    private static List<Target> findIn(TaskContext context, TaskStores stores, Task.Stored scan, Wanted wanted, Search search)
-            throws IOException {
+    private static List<Target> findIn(
+            TaskContext context, TaskStores stores, Task.Stored scan, Wanted wanted, Search search) throws IOException {
         Scratch scratch = stores.scratch();
         Map<Integer, Multiset<Integer>> rowsBySerial = new HashMap<>();
         Consumer<KeyIndex.Place> found = place -> rowsBySerial
