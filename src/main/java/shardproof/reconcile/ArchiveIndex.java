@@ -1,13 +1,14 @@
 package shardproof.reconcile;
 
+import com.google.common.collect.Range;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import shardproof.workstore.Block;
@@ -113,7 +114,7 @@ public final class ArchiveIndex extends KeyIndex {
     /** Hands over the blocks from the least of some shards to the greatest. */
     static void forEach(Scratch scratch, List<Ref> runs, Set<Integer> shards, Consumer<Block> sink) throws IOException {
         for (Scratch.Index run : scratch.open(runs)) {
-            run.forEach(Collections.min(shards), Collections.max(shards), PIECE_BYTES, sink);
+            run.forEach(Range.encloseAll(shards)::contains, 0, PIECE_BYTES, sink);
         }
     }
 

@@ -143,7 +143,7 @@ final class KeyBins {
         long top = (long) (firstBin + bin) << (Long.SIZE - bits);
         long rest = -1L >>> bits;
         for (int row = 0, size = sizes[bin]; row < size; row++) {
-            rows[row] = top | rows[row] & rest;
+            rows[row] = top | (rows[row] & rest);
         }
     }
 }

@@ -78,7 +78,7 @@ final class KeyPartitions implements AutoCloseable {
             long fingerprint = fingerprints[row];
             int partition = (int) (fingerprint >>> shift) - first;
             int at = sizes[partition]++;
-            open[partition][at] = top | fingerprint & rest;
+            open[partition][at] = top | (fingerprint & rest);
             if (at + 1 == chunkRows) {
                 putAside(partition);
             }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ public final class Uniqueness {
     private final int mostNamed;
     private final int binBits;
     private final SortedSet<Long> named = new TreeSet<>();
-    private final SortedSet<Integer> runsWithRepeats = new TreeSet<>();
+    private final Set<Integer> runsWithRepeats = new TreeSet<>();
     private long repeats;
 
     /**
