@@ -92,7 +92,9 @@ def main() -> None:
         size = f"{data.rows:,} rows, {data.expected['files']:,} files, {data.expected['bytes'] / 1e9:.2f} GB"
         print(f"{name}: {size}, {len(data.expected['offenders']):,} offenders, {CORES} cores", flush=True)
         if options.repeats:
-            right &= time_in_turn(options.contenders.split(","), data, options.repeats)
+            names = options.contenders.split(",")
+            parquet_only = ("polars", "clickhouse", "floor") if data.table.source.csv else ()
+            right &= time_in_turn([each for each in names if not each.startswith(parquet_only)], data, options.repeats)
     sys.exit(not right)
 
 

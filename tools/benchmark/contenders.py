@@ -75,7 +75,7 @@ def repair_cycle(launcher: Path, data: Data) -> Cost:
     with tempfile.TemporaryDirectory(prefix="state-", dir=data.folder.parent) as folder:
         job = [data.folder / "job.yaml", "--state", Path(folder, "state")]
         costs = [run([launcher, "verify", *job, "--json"], exits=(0, 1))]
-        for file in sorted((data.folder / "archive").rglob("*.parquet"))[::100]:
+        for file in sorted((data.folder / "archive").rglob("part-*"))[::100]:
             Path(shutil.copy(file, folder)).replace(file)
         costs.append(run([launcher, "verify", *job, "--json"], exits=(0, 1)))
         for cost in costs:

@@ -62,8 +62,10 @@ def generate(workload: str, folder: Path, scale: float, seed: int) -> None:
             offenders += keys
     shard_of = dict(zip(_key_text(tenants), shards.tolist()))
     (folder / "shards.csv").write_text("value,shard\n" + "".join(f"{each},{n}\n" for each, n in shard_of.items()))
+    counts_text = "".join(f"{shard},{source_rows[shard]}\n" for shard in range(table.shards))
+    (folder / "counts.csv").write_text("shard,rows\n" + counts_text)
     (folder / "job.yaml").write_text(_job(workload, table))
-    sizes = [file.stat().st_size for file in folder.rglob("*.parquet")]
+    sizes = [file.stat().st_size for file in folder.rglob("part-*")]
     answer = {
         "sourceRows": [source_rows[shard] for shard in range(table.shards)],
         "archiveRows": [archive_rows[shard] for shard in range(table.shards)],
@@ -74,6 +76,7 @@ def generate(workload: str, folder: Path, scale: float, seed: int) -> None:
         "keyColumns": table.key_columns,
         "text": {"source": table.source.text, "archive": table.archive.text},
         "byPeriod": table.by_period,
+        "csv": table.source.csv,
     }
     (folder / "schema.json").write_text(json.dumps(schema))
     (folder / "expected.json").write_text(json.dumps({**answer, "files": len(sizes), "bytes": sum(sizes)}))
@@ -201,7 +204,7 @@ def _write_files(table: Table, side: Side, rows: Any, numbers: Any, folder: Path
     for index, part in enumerate(np.array_split(numbers, -(-len(numbers) // side.file_rows))):
         taken = rows.take(part)
         stored = {name: _stored(taken[name].chunk(0), types[name], side) for name in taken.column_names}
-        write(side, pa.table(stored), folder / f"part-{period:04}-{index:04}.parquet")
+        write(side, pa.table(stored), folder / f"part-{period:04}-{index:04}.{'csv.gz' if side.csv else 'parquet'}")
 
 
 def _stored(column: Any, column_type: str, side: Side) -> Any:
@@ -221,6 +224,7 @@ def _key_text(column: Any) -> list[str]:
 
 def _job(workload: str, table: Table) -> str:
     tenant = table.columns[0].name
+    folders = "" if table.by_period else f"{tenant}={{{tenant}}}/"
     rule = "rule: map, map: shards.csv" if table.by_map else "rule: modulo"
     return "\n".join(
         [
@@ -229,10 +233,8 @@ def _job(workload: str, table: Table) -> str:
             *(f'  {column.name}: "{column.type}"' for column in table.columns),
             f"key: [{', '.join(column.name for column in table.key)}]",
             f"shards: {{count: {table.shards}, column: {tenant}, {rule}}}",
-            'source: {path: "source/shard={shard}/"}',
-            'archive: {path: "archive/"}'
-            if table.by_period
-            else f'archive: {{path: "archive/{tenant}={{{tenant}}}/"}}',
+            'source: {path: "source/shard={shard}/"' + (", format: csv, rows: counts.csv}" if table.source.csv else "}"),
+            f'archive: {{path: "archive/{folders}"' + (", format: csv}" if table.archive.csv else "}"),
             "",
         ]
     )

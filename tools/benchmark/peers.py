@@ -50,6 +50,7 @@ class Engine:
         self.tenant = columns[0]
         self.by_period = schema["byPeriod"]
         self.text = schema["text"]
+        self.csv = schema.get("csv", False)
 
     def parsed(self, column: Column, side: str) -> bool:
         """Whether this side holds as text what the other side does not."""
@@ -88,7 +89,14 @@ class DuckDb(Engine):
         stored = "BIGINT" if self.tenant.type == "int" else "VARCHAR"
         partitioned = self.in_path(self.tenant, side)
         hive = f"hive_types = {{{self.tenant.name}: {stored}}}" if partitioned else "hive_partitioning = false"
-        return f"read_parquet({files}, {hive})"
+        if not self.csv:
+            return f"read_parquet({files}, {hive})"
+        kinds = {"int": "BIGINT", "float": "DOUBLE", "decimal": "DECIMAL(14, 2)"}
+        columns = {
+            each.name: kinds.get(each.type, each.type) for each in self.key + self.content if not self.in_path(each, side)
+        }
+        dialect = "auto_detect = false, header = true, escape = '\"', allow_quoted_nulls = false"
+        return f"read_csv({files}, columns = {columns}, {dialect}, {hive})"
 
     def unmatched(self, files: Files) -> dict[int, int]:
         rows = " UNION ALL ".join(

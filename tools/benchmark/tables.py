@@ -25,6 +25,8 @@ class Side:
     file_rows: int
     # The types that are stored as text.
     text: tuple[str, ...] = ()
+    # Whether the files are gzipped CSV, which only DuckDB writes here, and is the only peer for.
+    csv: bool = False
 
 
 @dataclass(frozen=True)
@@ -97,6 +99,7 @@ def measures(count: int) -> tuple[Column, ...]:
 
 
 RDS_TEXT = ("uuid", "timestamp", "decimal")
+CSV = Side("duckdb", "gzip", 200_000, ("uuid",), csv=True)
 CLUSTERS = Damage(shards=1000, faults=(1, 2), rows=3000)
 
 WIDE = Table(
@@ -383,6 +386,26 @@ TABLES = {
         shards=32,
         whale_share=0.4,
         batch_rows=500_000,
+    ),
+    "csv": replace(
+        WIDE_IN_TIME,
+        columns=revisions(24, v.documents(400)),
+        rows=16_000_000,
+        tenants=2_000,
+        source=CSV,
+        archive=CSV,
+        damage=Damage(shards=5),
+    ),
+    "csv-numbers": Table(
+        (Column("tenant_id", "int", v.tenant), Column("id", "int", v.sequence), *measures(16)),
+        key_columns=2,
+        altered="field_0",
+        rows=20_000_000,
+        tenants=500,
+        source=CSV,
+        archive=CSV,
+        damage=Damage(shards=5),
+        shards=32,
     ),
     "small": replace(WIDE, rows=1000, tenants=300),
 }

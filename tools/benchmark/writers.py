@@ -1,4 +1,4 @@
-"""Writes Arrow tables as Parquet files, with each of the four writers."""
+"""Writes Arrow tables as Parquet files, with each of the four writers, or as CSV."""
 
 # The writers are installed apart from mypy.
 # mypy: disable-error-code="import-not-found"
@@ -24,7 +24,9 @@ GZIP_LEVEL = 3
 def write(side: Side, rows: Any, path: Path) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
     codec = "uncompressed" if side.codec == "none" else side.codec
-    if side.writer == "pyarrow":
+    if side.csv:
+        single_thread_duckdb().from_arrow(rows).write_csv(str(path), compression=codec)
+    elif side.writer == "pyarrow":
         pq.write_table(rows, path, compression=side.codec, compression_level=GZIP_LEVEL if codec == "gzip" else None)
     elif side.writer == "polars":
         polars.DataFrame(rows).write_parquet(path, compression=codec)
