@@ -233,7 +233,8 @@ def _job(workload: str, table: Table) -> str:
             *(f'  {column.name}: "{column.type}"' for column in table.columns),
             f"key: [{', '.join(column.name for column in table.key)}]",
             f"shards: {{count: {table.shards}, column: {tenant}, {rule}}}",
-            'source: {path: "source/shard={shard}/"' + (", format: csv, rows: counts.csv}" if table.source.csv else "}"),
+            'source: {path: "source/shard={shard}/"'
+            + (", format: csv, rows: counts.csv}" if table.source.csv else "}"),
             f'archive: {{path: "archive/{folders}"' + (", format: csv}" if table.archive.csv else "}"),
             "",
         ]

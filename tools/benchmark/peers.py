@@ -93,7 +93,9 @@ class DuckDb(Engine):
             return f"read_parquet({files}, {hive})"
         kinds = {"int": "BIGINT", "float": "DOUBLE", "decimal": "DECIMAL(14, 2)"}
         columns = {
-            each.name: kinds.get(each.type, each.type) for each in self.key + self.content if not self.in_path(each, side)
+            each.name: kinds.get(each.type, each.type)
+            for each in self.key + self.content
+            if not self.in_path(each, side)
         }
         dialect = "auto_detect = false, header = true, escape = '\"', allow_quoted_nulls = false"
         return f"read_csv({files}, columns = {columns}, {dialect}, {hive})"

@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import tools.jackson.core.io.NumberInput;
@@ -15,6 +16,8 @@ final class NumberText {
             Pattern.compile("[+-]?([0-9]++(\\.[0-9]*+)?|\\.[0-9]++)([eE][+-]?[0-9]{1,6})?");
     private static final CharMatcher EXPONENT = CharMatcher.anyOf("eE");
     private static final MathContext DOUBLE_DIGITS = new MathContext(17);
+    private static final byte[] TRUE = "true".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] FALSE = "false".getBytes(StandardCharsets.US_ASCII);
     private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
     private static final int DIGITS_THAT_FIT_A_LONG = 18;
     private static final int[] POWERS_OF_TEN = {1, 10, 100, 1000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000};
@@ -24,9 +27,10 @@ final class NumberText {
     private NumberText() {}
 
     static boolean parseBool(byte[] text, int from, int to) {
-        // PostgreSQL's spelling needs no string.
-        if (to - from == 1 && (text[from] == 't' || text[from] == 'f')) {
-            return text[from] == 't';
+        // The usual spellings need no string.
+        byte[] word = from < to && text[from] == 't' ? TRUE : FALSE;
+        if ((to - from == 1 || to - from == word.length) && Arrays.equals(text, from, to, word, 0, to - from)) {
+            return word[0] == 't';
         }
         return switch (ascii(text, from, to).toLowerCase(Locale.ROOT)) {
             case "true", "t", "1" -> true;

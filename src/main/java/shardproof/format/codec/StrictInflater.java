@@ -12,7 +12,7 @@ import java.util.Arrays;
  * One thread's decoder of DEFLATE (RFC 1951) that takes no stream which zlib refuses. libdeflate is faster, but takes some.
  * This one also declines a few sound streams, so only zlib tells whether one is damaged (journal/other-codecs.md).
  */
-sealed class StrictInflater permits LaneInflater {
+sealed class StrictInflater permits LaneInflater, GzipStream {
     enum Progress {
         GOING_ON,
         BLOCK_ENDED,
@@ -82,7 +82,7 @@ sealed class StrictInflater permits LaneInflater {
         return take(2) == 2 && readCodes();
     }
 
-    private void rewind() {
+    final void rewind() {
         stageStart = 0;
         stagedBytes = 0;
         bit = 0;
@@ -91,21 +91,31 @@ sealed class StrictInflater permits LaneInflater {
     private boolean decodeBlocks(MemorySegment input) {
         boolean last;
         do {
-            if (bit >= stagedBytes * Byte.SIZE) {
-                stage(input, 1);
-            }
-            last = take(1) == 1;
-            boolean sound = switch (take(2)) {
-                case 0 -> copyStored(input);
-                case 1 -> useFixedCodes() && decodeBlock(input, last) == Progress.BLOCK_ENDED;
-                case 2 -> readCodes() && decodeBlock(input, last) == Progress.BLOCK_ENDED;
-                default -> false;
-            };
-            if (!sound) {
+            last = takeLastFlag(input);
+            Progress progress = beginBlock(input);
+            if ((progress == Progress.GOING_ON ? decodeBlock(input, last) : progress) != Progress.BLOCK_ENDED) {
                 return false;
             }
         } while (!last);
         return out == end && Math.ceilDiv(position(), Byte.SIZE) == input.byteSize();
+    }
+
+    /** Takes a block's first bit, which says whether it is the last. */
+    final boolean takeLastFlag(MemorySegment input) {
+        if (bit >= stagedBytes * Byte.SIZE) {
+            stage(input, 1);
+        }
+        return take(1) == 1;
+    }
+
+    /** Takes the rest of a block's header, and all of a block that is not compressed. */
+    final Progress beginBlock(MemorySegment input) {
+        return switch (take(2)) {
+            case 0 -> copyStored(input) ? Progress.BLOCK_ENDED : Progress.DECLINED;
+            case 1 -> useFixedCodes() ? Progress.GOING_ON : Progress.DECLINED;
+            case 2 -> readCodes() ? Progress.GOING_ON : Progress.DECLINED;
+            default -> Progress.DECLINED;
+        };
     }
 
     /** The next bit in the input. */

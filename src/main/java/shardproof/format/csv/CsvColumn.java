@@ -70,25 +70,6 @@ final class CsvColumn {
                 : null;
     }
 
-    /** Removes a field's quotes in place, and returns the length of the text that then starts after the first. */
-    static int unquote(byte[] text, int start, int end) {
-        int from = start + 1;
-        int to = end - 1;
-        int out = from;
-        while (out < to && text[out] != '"') {
-            out++;
-        }
-        // Without a branch, since the quotes of JSON are many and irregular. The first of each pair is overwritten.
-        int dropped = 0;
-        for (int at = out; at < to; at++) {
-            byte next = text[at];
-            text[out] = next;
-            dropped = (((next & 0xff) ^ '"') - 1) >>> 31 & ~dropped;
-            out += 1 - dropped;
-        }
-        return out - from;
-    }
-
     /** May be called once for a batch, whose text it overwrites. The rows that are {@code leftOut} become NULL. */
     ColumnValues read(RecordBuffer records, boolean @Nullable [] leftOut, Texts texts, ColumnVector out)
             throws FileFault {
@@ -118,7 +99,7 @@ final class CsvColumn {
             int start = records.start(row, field);
             int length = records.end(row, field) - start;
             if (text[start] == '"') {
-                length = unquote(text, start, start + length);
+                length = Punctuation.unquote(text, start, start + length);
                 start++;
             } else if (equals(nullText, text, start, length)) {
                 continue;

@@ -2,11 +2,13 @@ package shardproof.format.csv;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.ColumnMatch;
@@ -18,6 +20,7 @@ import shardproof.format.MemoryBudget;
 import shardproof.format.PathValues;
 import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;
+import shardproof.format.codec.GzipStream;
 import shardproof.job.CsvDialect;
 import shardproof.job.SideSettings;
 import shardproof.row.Column;
@@ -37,6 +40,7 @@ public final class CsvReader implements RowReader {
     private final Allowance allowance;
     private final RecordBuffer records;
     private final CsvBatch batch;
+    private final Supplier<GzipStream> inflater = Suppliers.memoize(GzipStream::new);
 
     private interface Step<T> {
         T run() throws FileFault;
@@ -138,7 +142,7 @@ public final class CsvReader implements RowReader {
     }
 
     private <T> T whileOpen(FileContent file, FileFormat.Csv format, Step<T> step) throws FileFault {
-        try (FileText text = new FileText(file, format)) {
+        try (FileText text = new FileText(file, format, inflater)) {
             try {
                 records.open(text::read, format.dialect(), format.sample());
                 return step.run();
@@ -165,7 +169,7 @@ public final class CsvReader implements RowReader {
             int end = records.end(0, field);
             names.add(
                     text[start] == '"'
-                            ? new String(text, start + 1, CsvColumn.unquote(text, start, end), UTF_8)
+                            ? new String(text, start + 1, Punctuation.unquote(text, start, end), UTF_8)
                             : new String(text, start, end - start, UTF_8));
         }
         return names;

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import shardproof.format.FileContent;
 import shardproof.format.FileFault;
 import shardproof.format.FileFormat;
+import shardproof.format.codec.GzipStream;
 import shardproof.job.CsvDialect;
 
 /** Guesses at a file's dialect, for a draft or a message. Nothing is guessed while verifying. */
@@ -68,7 +69,8 @@ public final class CsvSniffer {
 
     private static String head(FileContent file, FileFormat.Compression compression) throws FileFault {
         byte[] head = new byte[HEAD_BYTES];
-        try (FileText text = new FileText(file, new FileFormat.Csv(CsvDialect.DEFAULT, compression, true))) {
+        try (FileText text =
+                new FileText(file, new FileFormat.Csv(CsvDialect.DEFAULT, compression, true), GzipStream::new)) {
             return new String(head, 0, text.read(head, 0, head.length), UTF_8);
         }
     }

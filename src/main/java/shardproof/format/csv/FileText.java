@@ -10,19 +10,23 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.format.FileContent;
 import shardproof.format.FileFault;
 import shardproof.format.FileFormat;
 import shardproof.format.FileFormat.Compression;
+import shardproof.format.codec.GzipStream;
 
 /** A file's bytes after decompression, from its first to its last. */
 final class FileText implements AutoCloseable {
     private static final int LEAST_SLICE_BYTES = 64 << 10;
 
     /** So many bytes of a fetched file stay in a core's cache. */
-    private static final int FETCHED_SLICE_BYTES = 256 << 10;
+    private static final int FETCHED_SLICE_BYTES = 512 << 10;
 
     /** Each slice of any other file may be a request. */
     private static final int MOST_SLICE_BYTES = 4 << 20;
@@ -32,10 +36,12 @@ final class FileText implements AutoCloseable {
 
     private final FileContent file;
     private final FileFormat.Csv format;
+    private final Supplier<GzipStream> inflater;
     private @Nullable InputStream stream;
     private boolean failed;
 
-    FileText(FileContent file, FileFormat.Csv format) {
+    FileText(FileContent file, FileFormat.Csv format, Supplier<GzipStream> inflater) {
+        this.inflater = inflater;
         this.file = file;
         this.format = format;
     }
@@ -77,12 +83,7 @@ final class FileText implements AutoCloseable {
         if (stream == null) {
             stream = switch (file.size() == 0 ? Compression.NONE : format.compression()) {
                 case NONE -> new Stored();
-                // The JDK's stream passes over whatever follows the last sound member.
-                case GZIP ->
-                    GzipCompressorInputStream.builder()
-                            .setInputStream(new Stored())
-                            .setDecompressConcatenated(true)
-                            .get();
+                case GZIP -> new Gunzipped();
                 case ZSTD -> new ZstdInputStreamNoFinalizer(new Stored(), RecyclingBufferPool.INSTANCE);
             };
         }
@@ -97,16 +98,69 @@ final class FileText implements AutoCloseable {
                 cause instanceof EOFException ? "it ends early" : String.valueOf(cause.getMessage()));
     }
 
-    private final class Stored extends InputStream {
-        private MemorySegment slice = MemorySegment.NULL;
-        private long sliceStart;
-        private long position;
+    private int mostSliceBytes() {
+        return file.isWhole() ? FETCHED_SLICE_BYTES : MOST_SLICE_BYTES;
+    }
+
+    private abstract static class BulkStream extends InputStream {
+        @Override
+        public abstract int read(byte[] into, int offset, int most) throws IOException;
 
         @Override
-        public int read() {
+        public final int read() throws IOException {
             byte[] one = new byte[1];
             return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
         }
+    }
+
+    /** Where the fast decoder gives up, the library starts the file again. The JDK's would pass over whatever follows a sound member. */
+    private final class Gunzipped extends BulkStream {
+        private final GzipStream fast = inflater.get();
+        private final CRC32C given = new CRC32C();
+        private long givenBytes;
+        private @Nullable InputStream library;
+
+        Gunzipped() {
+            fast.open(file, mostSliceBytes());
+        }
+
+        @Override
+        public int read(byte[] into, int offset, int most) throws IOException {
+            if (library != null) {
+                return library.read(into, offset, most);
+            }
+            int length = fast.read(into, offset, most);
+            if (length == GzipStream.GAVE_UP) {
+                library = GzipCompressorInputStream.builder()
+                        .setInputStream(new Stored())
+                        .setDecompressConcatenated(true)
+                        .get();
+                // The file's checksum will cover the library's text, and not the one that has been given.
+                var again = new CheckedInputStream(ByteStreams.limit(library, givenBytes), new CRC32C());
+                if (ByteStreams.exhaust(again) != givenBytes
+                        || again.getChecksum().getValue() != given.getValue()) {
+                    throw new IOException("two decoders disagree on it");
+                }
+                return library.read(into, offset, most);
+            }
+            if (length > 0) {
+                given.update(into, offset, length);
+                givenBytes += length;
+            }
+            return length;
+        }
+
+        @Override
+        public void close() {
+            fast.close();
+            Closeables.closeQuietly(library);
+        }
+    }
+
+    private final class Stored extends BulkStream {
+        private MemorySegment slice = MemorySegment.NULL;
+        private long sliceStart;
+        private long position;
 
         @Override
         public int read(byte[] into, int offset, int most) {
@@ -114,8 +168,7 @@ final class FileText implements AutoCloseable {
                 return -1;
             }
             if (position == sliceStart + slice.byteSize()) {
-                long wanted = Math.clamp(
-                        position, LEAST_SLICE_BYTES, file.isWhole() ? FETCHED_SLICE_BYTES : MOST_SLICE_BYTES);
+                long wanted = Math.clamp(position, LEAST_SLICE_BYTES, mostSliceBytes());
                 slice = file.slice(position, Math.min(wanted, file.size() - position));
                 sliceStart = position;
             }

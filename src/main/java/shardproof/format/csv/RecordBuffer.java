@@ -1,9 +1,8 @@
 package shardproof.format.csv;
 
+import static shardproof.format.csv.Punctuation.BLOCK_BYTES;
+
 import com.google.common.base.Utf8;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import shardproof.format.FileFault;
 import shardproof.format.RowReader;
@@ -18,12 +17,8 @@ import shardproof.row.ColumnVector;
 final class RecordBuffer {
     static final int MAX_RECORD_BYTES = 256 << 20;
 
-    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
-    private static final long LOW_BITS = 0x7f * EACH_BYTE;
-
-    /** Moves the lowest bit of each byte of a word into its highest byte. */
-    private static final long GATHER = 0x0102_0408_1020_4080L;
+    /** So many blocks are classed at once. */
+    private static final int RUN_BLOCKS = 32;
 
     private static final int USUAL_BYTES = 256 << 10;
     private static final int MOST_BATCH_FIELDS = 32 << 10;
@@ -38,6 +33,7 @@ final class RecordBuffer {
     /** Where each field of the batch ends. The next field of its record starts a byte later. */
     private final int[] ends = new int[MOST_BATCH_FIELDS + CsvDialect.MAX_FIELDS + Long.SIZE];
 
+    private final long[] masks = new long[RUN_BLOCKS * Punctuation.MASKS];
     private final int[] starts = new int[RowReader.BATCH_ROWS];
     private final long[] lines = new long[RowReader.BATCH_ROWS];
     private byte[] data = usual;
@@ -156,7 +152,8 @@ final class RecordBuffer {
         byte[] text = data;
         int mostRows = width == ANY ? 1 : Math.min(RowReader.BATCH_ROWS, MOST_BATCH_FIELDS / width);
         int mostFields = width == ANY ? CsvDialect.MAX_FIELDS : width;
-        long delimiter = dialect.delimiter().charAt(0) * EACH_BYTE;
+        byte delimiter = (byte) dialect.delimiter().charAt(0);
+        int from = position;
         long blockLine = line;
         int fields = 0;
         int firstField = 0;
@@ -166,18 +163,16 @@ final class RecordBuffer {
         long wasSeparator = 1;
         long wasClosing = 0;
         long wasReturn = 0;
-        for (int block = position; block < limit; block += Long.SIZE) {
-            long quotes = 0;
-            long delimiters = 0;
-            long feeds = 0;
-            long returns = 0;
-            for (int shift = 0; shift < Long.SIZE; shift += Long.BYTES) {
-                long word = (long) WORD.get(text, block + shift);
-                quotes |= equalBytes(word, '"' * EACH_BYTE) << shift;
-                delimiters |= equalBytes(word, delimiter) << shift;
-                feeds |= equalBytes(word, '\n' * EACH_BYTE) << shift;
-                returns |= equalBytes(word, '\r' * EACH_BYTE) << shift;
+        for (int block = from; block < limit; block += BLOCK_BYTES) {
+            int first = (block - from) / BLOCK_BYTES % RUN_BLOCKS * Punctuation.MASKS;
+            if (first == 0) {
+                Punctuation.find(
+                        text, block, Math.min(RUN_BLOCKS, Math.ceilDiv(limit - block, BLOCK_BYTES)), delimiter, masks);
             }
+            long quotes = masks[first + Punctuation.QUOTES];
+            long delimiters = masks[first + Punctuation.DELIMITERS];
+            long feeds = masks[first + Punctuation.FEEDS];
+            long returns = masks[first + Punctuation.RETURNS];
             long quoted = parities(quotes) ^ wasQuoted;
             long closing = quotes & ~quoted;
             long recordEnds = feeds & ~quoted;
@@ -253,13 +248,6 @@ final class RecordBuffer {
             }
             throw CsvFaults.otherEncoding().onLine(lines[row]);
         }
-    }
-
-    /** A bit for each byte of the word that equals the pattern's. */
-    private static long equalBytes(long word, long pattern) {
-        long other = word ^ pattern;
-        long equal = ~(((other & LOW_BITS) + LOW_BITS) | other | LOW_BITS);
-        return ((equal >>> 7) * GATHER) >>> 56;
     }
 
     /** Each bit becomes the parity of itself and all lower ones. */

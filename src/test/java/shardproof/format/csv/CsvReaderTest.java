@@ -10,10 +10,13 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.google.common.primitives.Bytes;
+import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorOutputStream;
+import org.apache.commons.compress.compressors.gzip.GzipParameters;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -150,6 +153,20 @@ class CsvReaderTest {
                         .isEqualTo(rows);
             }
         }
+    }
+
+    @Test
+    void anUnusualMemberIsReadAfterOrdinaryOnes() throws Exception {
+        var parameters = new GzipParameters();
+        parameters.setComment("nightly");
+        var file = new ByteArrayOutputStream();
+        file.write(CsvFiles.gzip(utf8("id,body\n1,")));
+        try (var gzip = new GzipCompressorOutputStream(file, parameters)) {
+            gzip.write(utf8("a\n"));
+        }
+
+        assertThat(read(file.toByteArray(), CsvDialect.DEFAULT, Compression.GZIP))
+                .containsExactly(List.of("1", "a"));
     }
 
     @Test
