@@ -23,7 +23,7 @@ FAMILIES = {
     "Check keys": ["CheckUnique", "Regroup", "CountCollisions"],
     "Add up and compare": ["Merge", "Compare"],
     "Seek twins": ["ScreenContents", "FindTwins"],
-    "Read again": ["Extract", "Decode"],
+    "Read again": ["LocateKeys", "Extract", "Decode"],
     "Join": ["Join"],
 }
 LISTING = "ListFiles"

@@ -26,7 +26,7 @@ import shardproof.workstore.Scratch;
  * Uniqueness} check makes it on the way, since that is the only step which sorts all runs' keys together.
  *
  * <p>A <i>bin</i> has the few thousand fingerprints that share their top {@code bits}, and those are its block's id. The block has
- * the next 16 bits of each, in the order of the runs, and then each run's number and count. An empty block says that any run
+ * the next 16 bits of each, run by run, and then each run's number and count. An empty block says that any run
  * may hold any of its keys.
  */
 public record KeyLocator(Ref ref, int bits, int firstBin, int lastBin) {
@@ -77,7 +77,7 @@ public record KeyLocator(Ref ref, int bits, int firstBin, int lastBin) {
                             .asMap()
                             .forEach((bin, own) -> lookups.add(new Lookup(object, locator.bits, bin, own))));
             scratch.readAhead()
-                    .forEach(
+                    .forEachInAnyOrder(
                             lookups,
                             _ -> 0,
                             lookup -> lookup.object.read(lookup.bin),

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.workstore.Block;
 import shardproof.workstore.Draft;
@@ -38,7 +39,12 @@ public final class Uniqueness {
      * @param regrouped whether {@link #regroup} has made the runs
      * @param locates whether to make a {@link KeyLocator}
      */
-    public record Subject(List<Ref> runs, long shardRows, Slice slice, boolean regrouped, boolean locates) {}
+    public record Subject(List<Ref> runs, long shardRows, Slice slice, boolean regrouped, boolean locates) {
+        /** About how many the slice has. */
+        public long rows() {
+            return slice.share(shardRows);
+        }
+    }
 
     /**
      * What a slice of a shard holds.
@@ -101,18 +107,23 @@ public final class Uniqueness {
             throws IOException {
         var found = new Uniqueness(subject.shardRows, cap);
         Slice slice = subject.slice;
-        long rows = slice.share(subject.shardRows);
+        long rows = subject.rows();
         try (var partitions = new KeyPartitions(
                         firstGroup(slice), lastGroup(slice), rows, found.binBits, budgetBytes / 2, folder);
                 var locator = new Draft(scratch, KeyBins.mostLocatorBlocks(), budgetBytes / 8, folder)) {
-            int[] runsRead = {0};
-            SourceIndex.Sink sink = (segment, fingerprints, size) ->
-                    partitions.add(subject.regrouped ? segment.serial : runsRead[0], fingerprints, size);
             long likelyBytes = subject.regrouped ? rows * Long.BYTES / subject.runs.size() : 0;
-            readSlice(scratch, subject.runs, slice, likelyBytes, budgetBytes, (_, blocks) -> {
-                SourceIndex.forEach(blocks, firstGroup(slice), lastGroup(slice), sink);
-                runsRead[0]++;
-            });
+            readSlice(
+                    scratch,
+                    subject.runs,
+                    slice,
+                    likelyBytes,
+                    budgetBytes,
+                    (run, blocks) -> SourceIndex.forEach(
+                            blocks,
+                            firstGroup(slice),
+                            lastGroup(slice),
+                            (segment, fingerprints, size) ->
+                                    partitions.add(subject.regrouped ? segment.serial : run, fingerprints, size)));
             var bins = new KeyBins(
                     partitions,
                     subject.shardRows,
@@ -134,31 +145,32 @@ public final class Uniqueness {
         // A check holds its part of a run in memory, so few parts need smaller runs.
         SourceIndex copy = new SourceIndex(scratch, Math.min(budgetBytes, budgetBytes * parts / 16));
         copy.gatherIn(into);
-        int[] number = {firstRun};
         readSlice(
                 scratch,
                 runs,
                 slice,
                 0,
                 budgetBytes,
-                (_, blocks) -> copy.copy(blocks, firstGroup(slice), lastGroup(slice), number[0]++));
+                (run, blocks) -> copy.copy(blocks, firstGroup(slice), lastGroup(slice), firstRun + run));
         return copy.finish();
     }
 
-    /** A run that does not span all slices is taken to have {@code likelyBytes} of this one. */
+    /** Hands over each run's blocks with its number. A run that does not span all slices is taken to have {@code likelyBytes} of this one. */
     private static void readSlice(
             Scratch scratch,
             List<Ref> runs,
             Slice slice,
             long likelyBytes,
             long budgetBytes,
-            ReadAhead.Sink<Ref, List<Block>> sink)
+            ReadAhead.Sink<Integer, List<Block>> sink)
             throws IOException {
         new ReadAhead(scratch.readAhead().requests(), budgetBytes / 2)
-                .forEach(
-                        runs,
-                        run -> run.indexBytes() + Math.max(likelyBytes, slice.share(run.bytes())),
-                        run -> SourceIndex.read(scratch.open(run), firstGroup(slice), lastGroup(slice)),
+                .forEachInAnyOrder(
+                        IntStream.range(0, runs.size()).boxed().toList(),
+                        run -> runs.get(run).indexBytes()
+                                + Math.max(
+                                        likelyBytes, slice.share(runs.get(run).bytes())),
+                        run -> SourceIndex.read(scratch.open(runs.get(run)), firstGroup(slice), lastGroup(slice)),
                         sink);
     }
 

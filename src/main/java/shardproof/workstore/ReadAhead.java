@@ -8,9 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeoutException;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -83,15 +85,27 @@ public record ReadAhead(
     public <T, V> void forEach(
             List<T> items, ToLongFunction<T> size, Fetch<T, V> fetch, Sink<T, V> arrival, Sink<T, V> sink)
             throws IOException {
+        consume(new Window<>(this, items, size, fetch, arrival, true), sink);
+    }
+
+    /** The same in the order in which the fetches end, so that a slow one holds up no other. */
+    public <T, V> void forEachInAnyOrder(List<T> items, ToLongFunction<T> size, Fetch<T, V> fetch, Sink<T, V> sink)
+            throws IOException {
+        consume(new Window<>(this, items, size, fetch, (_, _) -> {}, false), sink);
+    }
+
+    private <T, V> void consume(Window<T, V> window, Sink<T, V> sink) throws IOException {
         List<String> lost = new ArrayList<>();
-        try (Window<T, V> window = new Window<>(this, items, size, fetch, arrival)) {
-            for (T item : items) {
+        try (window) {
+            for (T inTurn : window.items) {
+                Window<T, V>.Fetching ahead = requests > 1 ? window.next() : null;
+                T item = ahead != null ? ahead.item : inTurn;
                 try {
-                    sink.accept(item, requests > 1 ? window.next() : window.fetch(item));
+                    sink.accept(item, ahead != null ? await(ahead) : window.fetch(item));
                 } catch (LostObjectException e) {
                     lost.addAll(e.names());
                 }
-                window.held -= size.applyAsLong(item);
+                window.held -= window.size.applyAsLong(item);
             }
         }
         if (!lost.isEmpty()) {
@@ -106,14 +120,49 @@ public record ReadAhead(
         private final ToLongFunction<T> size;
         private final Fetch<T, V> fetch;
         private final Sink<T, V> arrival;
-        private final Queue<FutureTask<V>> tasks = new ArrayDeque<>();
+        private final Queue<Fetching> tasks = new ArrayDeque<>();
+
+        /** Those of the tasks that have ended; null if they are consumed in order. */
+        private final @Nullable BlockingQueue<Fetching> ended;
+
         private int started;
         private int startedAtGrowth;
         private long held;
         private long allowed;
         private volatile boolean closed;
 
-        Window(ReadAhead limits, List<T> items, ToLongFunction<T> size, Fetch<T, V> fetch, Sink<T, V> arrival) {
+        private final class Fetching extends FutureTask<V> {
+            final T item;
+
+            Fetching(T item) {
+                super(() -> fetch(item));
+                this.item = item;
+            }
+
+            @Override
+            protected void set(V value) {
+                super.set(value);
+                if (isCancelled()) {
+                    drop(value);
+                }
+            }
+
+            @Override
+            protected void done() {
+                if (ended != null) {
+                    ended.add(this);
+                }
+            }
+        }
+
+        Window(
+                ReadAhead limits,
+                List<T> items,
+                ToLongFunction<T> size,
+                Fetch<T, V> fetch,
+                Sink<T, V> arrival,
+                boolean inOrder) {
+            ended = inOrder ? null : new LinkedBlockingQueue<>();
             this.limits = limits;
             this.items = items;
             this.size = size;
@@ -135,7 +184,7 @@ public record ReadAhead(
             return value;
         }
 
-        V next() throws IOException {
+        Fetching next() {
             fill();
             if (started - tasks.size() >= startedAtGrowth && !tasks.element().isDone()) {
                 allowed = Math.min(limits.bytes, 2 * Math.max(allowed, held));
@@ -145,7 +194,9 @@ public record ReadAhead(
                 allowed = limits.bytes;
                 fill();
             }
-            return await(tasks.remove());
+            Fetching next = ended == null ? tasks.element() : Uninterruptibles.takeUninterruptibly(ended);
+            tasks.remove(next);
+            return next;
         }
 
         private void fill() {
@@ -154,15 +205,7 @@ public record ReadAhead(
                     && (tasks.isEmpty() || held + size.applyAsLong(items.get(started)) <= allowed)) {
                 T item = items.get(started++);
                 held += size.applyAsLong(item);
-                FutureTask<V> task = new FutureTask<>(() -> fetch(item)) {
-                    @Override
-                    protected void set(V value) {
-                        super.set(value);
-                        if (isCancelled()) {
-                            drop(value);
-                        }
-                    }
-                };
+                Fetching task = new Fetching(item);
                 tasks.add(task);
                 Thread.startVirtualThread(task);
             }

@@ -50,6 +50,27 @@ class ReadAheadTest {
     }
 
     @Test
+    void inAnyOrderAllOtherItemsPassOneThatHangs() throws IOException {
+        CountDownLatch others = new CountDownLatch(ITEMS.size() - 1);
+        List<Integer> consumed = new ArrayList<>();
+
+        new ReadAhead(4, 2)
+                .forEachInAnyOrder(
+                        ITEMS,
+                        _ -> 1,
+                        item -> item > 0 || Uninterruptibles.awaitUninterruptibly(others, Duration.ofSeconds(20))
+                                ? item
+                                : -1,
+                        (item, fetched) -> {
+                            assertThat(fetched).isEqualTo(item);
+                            consumed.add(item);
+                            others.countDown();
+                        });
+
+        assertThat(consumed).containsExactlyInAnyOrderElementsOf(ITEMS).endsWith(0);
+    }
+
+    @Test
     void theWindowDoublesOnceARoundUpToItsBound() throws IOException {
         assertThat(windows(new ReadAhead(64, 12, 2)))
                 .startsWith(2, 4, 4, 8, 8, 8, 8, 12, 12, 12, 12, 12, 12, 12, 12, 12);

@@ -24,9 +24,13 @@ final class StragglerDetector {
             return new Usual((7 * ticks + next.ticks) / 8, (7 * effort + next.effort) / 8);
         }
 
-        /** The small tasks of a kind end first, and are no measure for the large ones. */
+        /**
+         * The small tasks of a kind end first, and are no measure for the large ones. A step of the gate may hang on a store
+         * whatever its size, so that size earns it only about the patience of an unknown kind.
+         */
         double ticksFor(OpenTask task) {
-            return ticks * Math.max(1, (double) task.traits.effort() / effort);
+            double scaled = ticks * Math.max(1, (double) task.traits.effort() / effort);
+            return task.traits.ofGate() ? Math.min(scaled, Math.max(ticks, UNKNOWN_SLOW_TICKS / 2.0)) : scaled;
         }
     }
 
