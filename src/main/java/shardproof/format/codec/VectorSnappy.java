@@ -1,14 +1,14 @@
 package shardproof.format.codec;
 
-import static jdk.incubator.vector.VectorOperators.GE;
+import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
-import static jdk.incubator.vector.VectorOperators.UGE;
 import static jdk.incubator.vector.VectorOperators.ULT;
 import static jdk.incubator.vector.VectorOperators.ZERO_EXTEND_B2I;
 
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
@@ -40,7 +40,11 @@ final class VectorSnappy extends Snappy {
     private static final int ELEMENT_LANES = -1 >>> (Integer.SIZE - WINDOW_BYTES / 2);
 
     private static final ByteVector PLACES = bytes(lane -> lane);
-    private static final IntVector LANE_NUMBERS = IntVector.zero(INTS).addIndex(1);
+
+    // From LANES - n on, these have the lane that lies n before each, and ones where there is such a lane. The compiler
+    // would compute either anew in each turn of a loop.
+    private static final int[] EARLIER = IntStream.range(-LANES, LANES).toArray();
+    private static final int[] HAS_EARLIER = IntStream.of(EARLIER).map(lane -> lane < 0 ? 0 : -1).toArray();
 
     // The input that an element takes, by the low and by the high six bits of its tag. Negative for an unusual one.
     private static final ByteVector COPY_STEPS = bytes(low -> (low & 3) == COPY_4 ? Byte.MIN_VALUE : (low & 3) + 1);
@@ -104,10 +108,10 @@ final class VectorSnappy extends Snappy {
         do {
             ByteVector tags = ByteVector.fromArray(BYTES, bytes, window);
             ByteVector high = tags.reinterpretAsInts().lanewise(LSHR, 2).reinterpretAsBytes();
+            ByteVector length = high.and((byte) 0x3f).add((byte) 1);
             ByteVector literalSteps = BROAD
                     ? high.selectFrom(LITERAL_STEPS)
-                    : high.and((byte) 0x3f).add((byte) 2).blend(Byte.MIN_VALUE, tags.compare(UGE, (byte)
-                            (SHORT_LITERAL_BYTES << 2)));
+                    : length.add((byte) 1).blend(Byte.MIN_VALUE, length.compare(GT, SHORT_LITERAL_BYTES));
             ByteVector next = tags.selectFrom(COPY_STEPS)
                     .blend(literalSteps, tags.and((byte) 3).eq((byte) LITERAL))
                     .add(PLACES);
@@ -169,11 +173,11 @@ final class VectorSnappy extends Snappy {
                     .lanewise(LSHL, Short.SIZE)
                     .or(length);
             IntVector sums = sizes;
-            sums = sums.add(LANE_NUMBERS.sub(1).selectFrom(sums), LANE_NUMBERS.compare(GE, 1));
-            sums = sums.add(LANE_NUMBERS.sub(2).selectFrom(sums), LANE_NUMBERS.compare(GE, 2));
-            sums = sums.add(LANE_NUMBERS.sub(4).selectFrom(sums), LANE_NUMBERS.compare(GE, 4));
+            sums = sums.add(IntVector.fromArray(INTS, EARLIER, LANES - 1).selectFrom(sums).and(IntVector.fromArray(INTS, HAS_EARLIER, LANES - 1)));
+            sums = sums.add(IntVector.fromArray(INTS, EARLIER, LANES - 2).selectFrom(sums).and(IntVector.fromArray(INTS, HAS_EARLIER, LANES - 2)));
+            sums = sums.add(IntVector.fromArray(INTS, EARLIER, LANES - 4).selectFrom(sums).and(IntVector.fromArray(INTS, HAS_EARLIER, LANES - 4)));
             if (BROAD) {
-                sums = sums.add(LANE_NUMBERS.sub(8).selectFrom(sums), LANE_NUMBERS.compare(GE, 8));
+                sums = sums.add(IntVector.fromArray(INTS, EARLIER, LANES - 8).selectFrom(sums).and(IntVector.fromArray(INTS, HAS_EARLIER, LANES - 8)));
             }
             IntVector starts = sums.sub(sizes).add(before);
             before += sums.lane(LANES - 1);
