@@ -11,16 +11,36 @@ final class Cursor {
     /** fastparquet, for one, ends each page with a few zero bytes. */
     private static final int MAX_PADDING_BYTES = 16;
 
+    private static final int LINE_BYTES = 64;
+    private static final int AHEAD_BYTES = 32 << 10;
+
     final byte[] bytes;
     final int end;
     int position;
     private final String what;
+
+    /** Keeps the compiler from dropping the loads of {@link #fetchAhead}. */
+    @SuppressWarnings("UnusedVariable")
+    private int fetchedSum;
 
     Cursor(byte[] bytes, int position, int end, String what) {
         this.bytes = bytes;
         this.position = position;
         this.end = end;
         this.what = what;
+    }
+
+    /**
+     * Brings some bytes into the cache, and returns where they end. Each plain array's length gives the place of the next, so
+     * in a page that is not in the cache every value would wait for memory in turn. These loads overlap.
+     */
+    int fetchAhead(int from) {
+        int sum = 0;
+        for (int at = from, last = Math.min(from + AHEAD_BYTES, end); at < last; at += LINE_BYTES) {
+            sum += bytes[at];
+        }
+        fetchedSum += sum;
+        return from + AHEAD_BYTES;
     }
 
     Cursor copy() {

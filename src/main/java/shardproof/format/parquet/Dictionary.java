@@ -103,7 +103,10 @@ final class Dictionary {
         cursor.require(size <= cursor.remaining() / Integer.BYTES);
         starts = startsBuffer.take((size + 1) * Integer.BYTES);
         int position = 0;
-        for (int i = 0; i < size; i++) {
+        for (int i = 0, fetched = 0; i < size; i++) {
+            if (position >= fetched) {
+                fetched = cursor.fetchAhead(position);
+            }
             LittleEndian.setInt(starts, i * Integer.BYTES, position);
             // At the page's end this reads the slack, and the check then fails whatever it finds.
             int length = LittleEndian.intAt(page, position);

@@ -86,15 +86,8 @@ abstract sealed class ValueDecoder {
     }
 
     private static final class PlainArrays extends ValueDecoder {
-        private static final int LINE_BYTES = 64;
-        private static final int AHEAD_BYTES = 32 << 10;
-
         /** Up to here the page has been brought into the cache. */
         private int fetched;
-
-        /** Keeps the compiler from dropping those loads. */
-        @SuppressWarnings("UnusedVariable")
-        private int fetchedSum;
 
         PlainArrays(Cursor cursor) {
             super(cursor);
@@ -104,26 +97,12 @@ abstract sealed class ValueDecoder {
         void read(int count, StoredValues out) throws FileFault {
             for (int done = 0; done < count; ) {
                 if (cursor.position >= fetched) {
-                    fetchAhead();
+                    fetched = cursor.fetchAhead(cursor.position);
                 }
                 done = walk(done, count, out.offsets, out.lengths);
             }
             out.data = cursor.bytes;
             out.prefixBytes = Integer.BYTES;
-        }
-
-        /**
-         * Each length gives the place of the next, so in a page that is not in the cache every value would wait for
-         * memory in turn. These loads do not depend on each other, and overlap.
-         */
-        private void fetchAhead() {
-            byte[] bytes = cursor.bytes;
-            fetched = cursor.position + AHEAD_BYTES;
-            int sum = 0;
-            for (int at = cursor.position, end = Math.min(fetched, cursor.end); at < end; at += LINE_BYTES) {
-                sum += bytes[at];
-            }
-            fetchedSum += sum;
         }
 
         private int walk(int from, int count, int[] offsets, int[] lengths) throws FileFault {
