@@ -44,7 +44,8 @@ final class VectorSnappy extends Snappy {
     // From LANES - n on, these have the lane that lies n before each, and ones where there is such a lane. The compiler
     // would compute either anew in each turn of a loop.
     private static final int[] EARLIER = IntStream.range(-LANES, LANES).toArray();
-    private static final int[] HAS_EARLIER = IntStream.of(EARLIER).map(lane -> lane < 0 ? 0 : -1).toArray();
+    private static final int[] HAS_EARLIER =
+            IntStream.of(EARLIER).map(lane -> lane < 0 ? 0 : -1).toArray();
 
     // The input that an element takes, by the low and by the high six bits of its tag. Negative for an unusual one.
     private static final ByteVector COPY_STEPS = bytes(low -> (low & 3) == COPY_4 ? Byte.MIN_VALUE : (low & 3) + 1);
@@ -173,11 +174,19 @@ final class VectorSnappy extends Snappy {
                     .lanewise(LSHL, Short.SIZE)
                     .or(length);
             IntVector sums = sizes;
-            sums = sums.add(IntVector.fromArray(INTS, EARLIER, LANES - 1).selectFrom(sums).and(IntVector.fromArray(INTS, HAS_EARLIER, LANES - 1)));
-            sums = sums.add(IntVector.fromArray(INTS, EARLIER, LANES - 2).selectFrom(sums).and(IntVector.fromArray(INTS, HAS_EARLIER, LANES - 2)));
-            sums = sums.add(IntVector.fromArray(INTS, EARLIER, LANES - 4).selectFrom(sums).and(IntVector.fromArray(INTS, HAS_EARLIER, LANES - 4)));
+            sums = sums.add(IntVector.fromArray(INTS, EARLIER, LANES - 1)
+                    .selectFrom(sums)
+                    .and(IntVector.fromArray(INTS, HAS_EARLIER, LANES - 1)));
+            sums = sums.add(IntVector.fromArray(INTS, EARLIER, LANES - 2)
+                    .selectFrom(sums)
+                    .and(IntVector.fromArray(INTS, HAS_EARLIER, LANES - 2)));
+            sums = sums.add(IntVector.fromArray(INTS, EARLIER, LANES - 4)
+                    .selectFrom(sums)
+                    .and(IntVector.fromArray(INTS, HAS_EARLIER, LANES - 4)));
             if (BROAD) {
-                sums = sums.add(IntVector.fromArray(INTS, EARLIER, LANES - 8).selectFrom(sums).and(IntVector.fromArray(INTS, HAS_EARLIER, LANES - 8)));
+                sums = sums.add(IntVector.fromArray(INTS, EARLIER, LANES - 8)
+                        .selectFrom(sums)
+                        .and(IntVector.fromArray(INTS, HAS_EARLIER, LANES - 8)));
             }
             IntVector starts = sums.sub(sizes).add(before);
             before += sums.lane(LANES - 1);
