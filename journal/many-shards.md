@@ -62,18 +62,34 @@ and the last one joins them in a temporary file. So the limits of 64 MB a run, a
 
 **The sealed part does not stream.** It is the job's ledger, of about 20 KB a shard, and the leader, the client and every node of a restore hold it whole. Its client peaked at 1.3 GB in `bundle` and 2.2 GB in `restore`.
 
-## What is left
+## Signatures
 
-**Signatures.** They are now about 43 core-seconds of a `release`, and over half of the samples of `bundle` and `restore`. Microseconds for a statement of 2 KB, once warm:
+After those changes, signatures were about 43 core-seconds of a `release`, and over half of the samples of `bundle` and `restore`. Microseconds for a statement of 2 KB, once warm:
 
 | Library | Sign | Check | First use |
 |---|---|---|---|
-| The JDK, which is used | 681 | 689 | 70 ms |
+| The JDK | 681 | 689 | 70 ms |
 | Tink 1.24 | 291 | 327 | 155 ms |
-| Bouncy Castle 1.87 | 46 | 102 | 300 ms |
+| **Bouncy Castle 1.87** | 46 | 102 | 300 ms from its signed jar |
 
-Bouncy Castle would probably bring `release` and `bundle` to their goal. It lost for now because its signed jar would add a quarter of a second to every `check` of one shard, and nodes keep it off their class path for their start's sake.
-A relocated copy of its Ed25519 classes is the next thing to try. `restore` also has three cold nodes apply one entry with the whole job.
+Bouncy Castle lost at first. Its signed jar would have added a quarter of a second to every `check` of one shard, and nodes kept it off their class path, because Netty builds its provider at every start.
+The build now unpacks its classes into `shardproof.jar`, without the signatures, the provider and the PEM reader. That also removed the launcher's second class path. Ed25519 is deterministic, and a test shows that the JDK gives the same bytes.
+
+A quiet machine ran `command_costs.py commands` with 3,000 shards on four cores, with this change alone, three times in turn:
+
+| Seconds | The JDK | Bouncy Castle |
+|---|---|---|
+| `release`, all | 17.4, 18.3, 20.5 | 15.3, 15.6, 17.1 |
+| `bundle` | 20.7, 19.2, 18.8 | 14.4, 15.2, 14.6 |
+| `restore` | 27.1, 29.4, 31.6 | 26.9, 26.0, 24.6 |
+| `certificate`, all | 8.3, 10.9, 11.1 | 10.0, 11.4, 11.1 |
+| `check`, one shard | 1.9, 1.7, 1.9 | 1.8, 2.0, 2.0 |
+
+So it saves a seventh of `release`, a quarter of `bundle` and an eighth of `restore`. **We had expected twice that.** The likely reason is that the table above is of warm code, and these processes are cold. A `check` of one shard may have lost a tenth of a second.
+
+## What is left
+
+`restore` has three cold nodes apply one entry with the whole job.
 
 **A repair still touches every shard.** A frozen archive is part of each shard's manifest, so each gets a new root: one write. Its comparison adds two reads. Naming a comparison by the hashes of
 its shard's blocks would spare those, but would put one more task on the path to a verdict. A first `verify` still spends 30,000 requests on the lists of its 10,000 chunks.
