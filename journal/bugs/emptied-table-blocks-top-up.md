@@ -10,3 +10,6 @@
 Keeping all keys for ever would cost scratch for every row that was ever released. A sound fix records with each release whether it found the table without earlier rows.
 
 **Test.** `ChangedTableTest#aTableThatWasEmptyIsToppedUpBesideADeletedRow`, which is expected to fail.
+
+**Fixed later.** Erasures now have lists, which recognise a returned row without any release's keys. So the search also tries the keys of the last four releases, then of the last three, and so on (`TableKeys.ofLastReleases`).
+It does not in a shard that has lost rows without a list. That case is still refused, and so is a table that has kept rows of more than four releases since it was empty. The test now passes.

@@ -99,11 +99,12 @@ class ChangedTableTest extends OnNotes {
     }
 
     @Test
-    @KnownBug("once a table was seen empty, a later released row that is deleted from it blocks a top-up")
     void aTableThatWasEmptyIsToppedUpBesideADeletedRow() throws Exception {
         play("release script verify audit late late release deleteLate late");
 
         assertVerdict(Verdict.VERIFIED);
+        rewriteArchive("FROM old WHERE id <> 301");
+        assertVerdict(Verdict.REFUSED);
     }
 
     @Test

@@ -122,7 +122,7 @@ public final class BaseSearch {
                                                     overlaps(record, others)
                                                             .map(overlap -> new Attempt(
                                                                     record, others, List.of(others, overlap), null)),
-                                                    byTableKeys(record, others).stream());
+                                                    Stream.concat(byTableKeys(record, others).stream(), byLastTableKeys(record, others)));
                                 }));
     }
 
@@ -163,6 +163,18 @@ public final class BaseSearch {
                                 null,
                                 new ProofTask.Keys(released.plus(later.keys()), false),
                                 List.of())));
+    }
+
+    /** The record has the rows with the last releases' keys, and all that have no later key either. */
+    private Stream<Attempt> byLastTableKeys(Provable record, ProofTask.Pick rest) {
+        return TableKeys.ofLastReleases(job.custody(), shard).stream()
+                .map(released -> new Attempt(
+                        record,
+                        rest,
+                        Stream.of(new ProofTask.Keys(released, false), new ProofTask.Keys(released.plus(later.keys()), true))
+                                .map(keys -> new ProofTask.Pick(rest.reading(), null, keys, rest.erased()))
+                                .toList(),
+                        null));
     }
 
     /** All later rows, those in the record's last files, or those that an earlier top-up has compared. */
