@@ -94,7 +94,26 @@ final class Acceptance {
                         failed,
                         owed -> named.containsAll(moved.shardsOf(owed))
                                 ? refuseMisplaced(owed).thenCompose(done -> takeScope(owed, pending))
-                                : refuse(owed)));
+                                : refuse(owed)))
+                .thenCompose(done -> total.isToBeRecorded() ? countAccepted() : Futures.done());
+    }
+
+    /** The shards' earlier tallies go with their records. Without new ones, the next loss could be accepted only for a whole shard. */
+    private CompletableFuture<Void> countAccepted() {
+        ListMultimap<Integer, Heir> uncounted = Multimaps.index(
+                total.remainders.stream()
+                        .filter(heir -> Remainder.isFinal(heir)
+                                && heir.shard() < job.job().shardCount()
+                                && heir.isReadAs(job.terms(), job.context().hashKey())
+                                && !tallies.among(custody.lineage(custody.open(heir.shard()))).isEmpty())
+                        .toList(),
+                Heir::shard);
+        return tallies.ofArchive(List.copyOf(uncounted.keySet()), SelectedSums.NONE)
+                .thenCompose(now -> Futures.each(
+                        now.values(),
+                        addends -> Futures.each(
+                                uncounted.get(addends.shard()), heir -> tallies.store(addends, heir, total.tallies))))
+                .thenRun(() -> {});
     }
 
     /** All other tenants stay owed as the closest tally has them. */

@@ -138,14 +138,23 @@ final class AcceptedTenants {
             }
             total.tallies.put(accepted.admit(made.left(), closest.rows()).rowsId(), closest.tally());
             return keepVerified(made.left(), left, pending, custody.lineage(owed))
-                    .thenCompose(done -> stored == null
-                            ? Futures.done()
-                            : keepVerified(
-                                    made.stored(),
-                                    stored,
-                                    SelectedSums.NONE,
-                                    scanned.open().lineageBefore(stored.record())));
+                    .thenCompose(done -> stored == null ? Futures.done() : keepStoredVerified(made, stored, now));
         });
+    }
+
+    /** Keeps the other tenants' verified late rows for a withdrawal too, which drops all that rests on its erasure. */
+    private CompletableFuture<Void> keepStoredVerified(AcceptedRows.Pair made, Changed stored, Now now) {
+        List<Provable> holding = scanned.open().lineageBefore(stored.record());
+        var surplus = new SurplusRule(custody);
+        CompletableFuture<Optional<Changed>> closest = made.stored().equals(made.left())
+                ? completedFuture(Optional.empty())
+                : change(
+                        now.stored(),
+                        record -> holding.contains(record) && record.remainder() == null && surplus.admits(record));
+        return closest.thenAccept(found -> found.filter(it -> it.rows().count() > stored.rows().count())
+                        .ifPresent(it -> total.tallies.put(
+                                accepted.admit(made.stored(), it.rows()).rowsId(), it.tally())))
+                .thenCompose(done -> keepVerified(made.stored(), stored, SelectedSums.NONE, holding));
     }
 
     /** What a withdrawal of each open erasure adds back to the accepted rows. */
