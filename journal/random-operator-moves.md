@@ -123,3 +123,23 @@ None passed a loss or an erased row. Seven failed, and each fails in the same wa
 | 711027 | `START 3 63, ERASE 3 98, MEND 0 11, WITHDRAW 2 11` | A sound audit fails after an acceptance and a withdrawal. Not traced |
 | 711248 | `TOP_UP 10 3, TOP_UP 0 58, ERASE 10 72, ACCEPT 2 53, WITHDRAW 5 103` | The same, beside a verified late row |
 | 711330 | `ROLL_BACK 2 78, ACCEPT 3 109, LIFETIME 3 113, ERASE 2 44, ROLL_BACK 5 85` | A finished redaction stays open after a restore. Not traced |
+
+## The failures, traced
+
+Session 3. We traced the 14 seeds of the two sections above, with the ledger's records printed after each step.
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 700106, 710426, 710700, 711450 | The model had one list for both tables of an erasure, although they share keys. | The model lists each table's rows. |
+| 701298 | The model did not look for closed erasures after a repeated request. | It does now. |
+| 702346 | The model forbade a redacted form that an open redaction asks for. | It allows just that form. |
+| 711330 | After a restore the job file differs from the ledger's, so an audit runs as a copy's and closes nothing. | The model expects a closing only under the ledger's job file. |
+| 700103, 711248 | [Two faults of acceptances](bugs/acceptance-drops-tally-and-late-rows.md) | Fixed |
+| 710553, 711027 | Not traced | They passed before these changes. |
+| 700696 | A verified late row was absent while `erase` looked, so its verdict was outdated unexamined. | Open |
+| 700791 | Pruning hands a verdict to the parent of its remainder, whose erased rows it then seems to hold. | Open. The ledger prunes in replay, and a laxer reading could pass an export with erased rows. |
+| 701310 | A top-up during an erasure took the remainder as its base, so the withdrawal drops its verdict. | Open |
+
+The three open ones fail an audit on late rows that have not passed the gate. The changes of the model were made by the author of the fixes, and nobody else has read them.
+
+We also let a retired release of another job account for a vanished source, and took that back: [the reason against it](three-reports-from-a-record.md) still holds.

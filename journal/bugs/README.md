@@ -173,6 +173,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [An audit of an unmounted archive made a mistaken erasure final](absent-archive-blocks-withdrawal.md)
 - [An audit of an unmounted archive closed erasures that had not begun](absent-archive-closes-erasure.md)
 - [An unmounted source ends the doubt about an old release (open)](absent-source-ends-doubt.md)
+- [An acceptance lost its shard's tally, or another tenant's verified rows](acceptance-drops-tally-and-late-rows.md)
 - [Accepting one tenant failed the late rows of another](acceptance-forgets-top-up.md)
 - [Accepting one tenant let an erased one return](acceptance-lets-erased-rows-return.md)
 - [An acceptance stranded an earlier certificate](acceptance-strands-certificate.md)
@@ -516,6 +517,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A withdrawal without workers denied its own act](withdraw-without-workers-denies-its-act.md)
 - [A withdrawal passed the loss of a late row that was certified during the erasure](withdrawal-drops-certified-late-row.md)
 - [A withdrawal made a running audit report a loss](withdrawal-fails-running-audit.md)
+- [A withdrawal let the rows of a closed erasure pass again](withdrawal-revives-outdated-remainder.md) (**left open**)
 - [Withdrawing one erasure undid a later one](withdrawal-undoes-closed-erasure.md)
 - [A withdrawal owes a value again that a second redaction has covered (open)](withdrawal-undoes-second-redaction.md)
 - [Certified rows that are withdrawn on purpose keep a shard refused](withdrawn-late-file-sticks.md)

@@ -26,6 +26,7 @@ import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.ForgottenRule;
 import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.OutdatingRule;
 import shardproof.rules.custody.Proofs;
 import shardproof.rules.custody.Remainder;
 
@@ -181,7 +182,7 @@ final class CustodyLedger {
                 return erase(command, version);
             }
             case CustodyCommand.End command -> {
-                return end(command);
+                return end(command, version);
             }
             case CustodyCommand.Prove command -> {
                 JobLedger job = jobs.get(command.job());
@@ -231,15 +232,21 @@ final class CustodyLedger {
                 && Set.copyOf(Column.names(one.columns())).equals(Set.copyOf(Column.names(other.columns())));
     }
 
-    private Outcome end(CustodyCommand.End command) {
+    private Outcome end(CustodyCommand.End command, int version) {
         Act act = command.act();
         if (act.obligations().isEmpty()
                 || (command.obligations() != null && command.obligations() != fence.obligations())
                 || !act.obligations().stream().allMatch(id -> canEnd(act, find(id)) || canEndErasure(act, id))) {
             return Outcome.UNMET;
         }
+        Set<String> outdated = custodies()
+                .flatMap(custody -> OutdatingRule.byWithdrawal(custody, act).stream())
+                .collect(Collectors.toSet());
         jobs.lasting().filter(job -> concerns(act, job.owed())).forEach(job -> job.end(act));
         left = concerns(act, left) ? left.after(act) : left;
+        if (version >= Entry.CHECKPOINTED && !outdated.isEmpty()) {
+            changeAll(custody -> custody.outdating(outdated));
+        }
         voidListed(command.voids(), "an obligation has ended", new Command.Stamp(act.by(), act.at()));
         return Outcome.numbered(act.obligations().size());
     }

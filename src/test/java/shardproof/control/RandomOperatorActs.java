@@ -65,8 +65,7 @@ final class RandomOperatorActs {
                     site.isMigrated(job)
                             || others.stream().anyMatch(other -> clashes(other, choice, covered))
                             || others.stream()
-                                    .anyMatch(other ->
-                                            other.choice.listing(null).equals(choice) && !other.openFor.equals(names))
+                                    .anyMatch(other -> other.choice.equals(choice) && !other.openFor.equals(names))
                             || !covered.stream().allMatch(site::mustPassAudit),
                     SOUND_ACT,
                     "%s",
@@ -75,9 +74,8 @@ final class RandomOperatorActs {
         }
 
         site.noteClosures();
-        List<Erasure> twins = others.stream()
-                .filter(other -> other.choice.listing(null).equals(choice))
-                .toList();
+        List<Erasure> twins =
+                others.stream().filter(other -> other.choice.equals(choice)).toList();
         if (twins.stream().noneMatch(twin -> twin.id.equals(act.get().id()))) {
             require(
                     twins.stream()
@@ -97,11 +95,7 @@ final class RandomOperatorActs {
                     choice);
             SetMultimap<Integer, Item> read = HashMultimap.create();
             covered.forEach(each -> read.putAll(each.part(), site.archive(each).rows(choice::selects)));
-            var erasure = new Erasure(
-                    act.get().id(),
-                    choice.listing(
-                            read.values().stream().filter(choice::changes).collect(toSet())),
-                    names);
+            var erasure = new Erasure(act.get().id(), choice, names);
             erasure.read.putAll(read);
             requireCount(act.get(), choice, covered, others);
             oracle.changed();
@@ -170,6 +164,7 @@ final class RandomOperatorActs {
                     first.act(),
                     again);
             site.log.accept("act repeated: " + first.act().id());
+            site.noteClosures();
         }
     }
 
@@ -210,7 +205,11 @@ final class RandomOperatorActs {
             ActRecord act, RandomOperatorChoice choice, List<RandomOperatorJobFile> covered, List<Erasure> others) {
         long most = site.count(covered, choice::selects);
         long least = site.count(
-                covered, row -> choice.changes(row) && others.stream().noneMatch(other -> other.choice.selects(row)));
+                covered,
+                row -> choice.changes(row)
+                        && others.stream()
+                                .noneMatch(other -> other.read.keySet().stream()
+                                        .anyMatch(part -> other.in(part).selects(row))));
         require(least <= act.rows() && act.rows() <= most, COUNT, "%d to %d, not %s", least, most, act);
     }
 
@@ -218,9 +217,10 @@ final class RandomOperatorActs {
         return (choice.redacts() || open.choice.redacts())
                 && covered.stream()
                         .filter(job -> open.openFor.contains(job.name()))
-                        .flatMap(job -> site.archive(job).rows(choice::selects).stream())
-                        .anyMatch(row ->
-                                open.read.values().stream().map(Item::original).anyMatch(row.original()::equals));
+                        .anyMatch(job -> open.read.get(job.part()).stream()
+                                .map(Item::original)
+                                .anyMatch(read -> site.archive(job).rows(choice::selects).stream()
+                                        .anyMatch(row -> row.original().equals(read))));
     }
 
     private String reason() {

@@ -76,9 +76,10 @@ final class RandomOperatorDebt {
         return released && !after(open, known).containsAll(left) ? GAIN : null;
     }
 
-    /** Whether an erased row is back that no open erasure is about to take. */
+    /** Whether an erased row is back that no open erasure is about to take, or to make of an owed one. */
     boolean hasReturned(Set<Item> archive, List<RandomOperatorChoice> open) {
-        return !Collections.disjoint(Sets.intersection(archive, after(open, archive)), forbidden);
+        return !Collections.disjoint(
+                Sets.intersection(archive, after(open, archive)), Sets.difference(forbidden, after(open, required)));
     }
 
     /** Whether the archive holds just the owed rows and some late ones, less any that open erasures select. */

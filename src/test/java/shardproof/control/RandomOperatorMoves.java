@@ -238,7 +238,7 @@ final class RandomOperatorMoves {
             List<RandomOperatorJobFile> jobs =
                     erasure.openFor.stream().map(site.jobs::get).toList();
             for (var archive : jobs.stream().map(site::archive).distinct().toList()) {
-                List<Item> due = archive.rows(erasure.choice::changes).stream()
+                List<Item> due = archive.rows(erasure.in(archive.part())::changes).stream()
                         .limit(pick % 4 == 3 ? 1 : Long.MAX_VALUE)
                         .toList();
                 put(archive.rewritten(row -> due.contains(row) ? erasure.choice.leaves(row) : Stream.of(row)));

@@ -22,6 +22,9 @@ final class RandomOperatorOracle {
 
     private final Map<String, List<RandomOperatorDebt>> debts = new TreeMap<>();
 
+    /** By job. */
+    final Map<String, Integer> parts = new TreeMap<>();
+
     /** One that has not been withdrawn. */
     static final class Erasure {
         final String id;
@@ -50,6 +53,11 @@ final class RandomOperatorOracle {
             openFor.addAll(jobs);
         }
 
+        /** What it selects in one part's archive. Another table may have the same keys, of which it has listed other ones. */
+        RandomOperatorChoice in(int part) {
+            return choice.listing(Set.copyOf(Sets.filter(read.get(part), choice::changes)));
+        }
+
         private Erasure copy() {
             var copy = new Erasure(id, choice, openFor);
             copy.closedFor.addAll(closedFor);
@@ -64,6 +72,7 @@ final class RandomOperatorOracle {
 
     RandomOperatorOracle copy() {
         var copy = new RandomOperatorOracle();
+        copy.parts.putAll(parts);
         erasures.forEach(erasure -> copy.erasures.add(erasure.copy()));
         debts.forEach((job, shards) -> copy.debts.put(
                 job, shards.stream().map(RandomOperatorDebt::copy).toList()));
@@ -94,14 +103,14 @@ final class RandomOperatorOracle {
     }
 
     List<RandomOperatorChoice> selected(String job) {
-        return open(job).stream().map(each -> each.choice).toList();
+        return open(job).stream().map(each -> each.in(parts.get(job))).toList();
     }
 
     /** What the open and the closed erasures of a job select. */
     List<RandomOperatorChoice> everSelected(String job) {
         return erasures.stream()
                 .filter(each -> each.openFor.contains(job) || each.closedFor.contains(job))
-                .map(each -> each.choice)
+                .map(each -> each.in(parts.get(job)))
                 .toList();
     }
 
@@ -126,7 +135,7 @@ final class RandomOperatorOracle {
             debts(job)
                     .get(shard)
                     .erased(
-                            erasure.choice,
+                            erasure.in(part),
                             Sets.filter(
                                     erasure.read.get(part),
                                     row -> row.shard() == shard && erasure.choice.changes(row)));

@@ -21,6 +21,7 @@ import shardproof.api.Request;
 import shardproof.control.runtime.Environment;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.Procedures;
+import shardproof.job.Job;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
 import shardproof.log.Log;
@@ -135,6 +136,10 @@ final class RandomOperatorService implements Api, AutoCloseable {
     boolean hasArchive(String job, String folder) {
         JobState state = ledger.find(job);
         return state != null && state.home(null).folder().equals(folder);
+    }
+
+    boolean keeps(Job job) {
+        return ledger.state(job.name()).job().equals(job);
     }
 
     Custody custody(String job) {

@@ -133,7 +133,7 @@ final class RandomOperatorSite implements AutoCloseable {
         // One that has no rows left need not follow at once.
         from.stream()
                 .flatMap(job -> oracle.open(job.name()).stream())
-                .filter(erasure -> !copy.rows(erasure.choice::changes).isEmpty())
+                .filter(erasure -> !copy.rows(erasure.in(copy.part())::changes).isEmpty())
                 .forEach(erasure -> erasure.openFor.add(migration.name()));
         oracle.changed();
         log.accept("migrated: " + migration);
@@ -169,6 +169,7 @@ final class RandomOperatorSite implements AutoCloseable {
             return false;
         }
         jobs.put(job.name(), job);
+        oracle.parts.put(job.name(), job.part());
         for (int shard : SHARDS) {
             RandomOperatorDebt debt = oracle.debts(job.name()).get(shard);
             debt.keptUntil = debt.owes ? Math.max(debt.keptUntil, job.keptUntil()) : 0;
@@ -233,7 +234,7 @@ final class RandomOperatorSite implements AutoCloseable {
         for (Erasure erasure : oracle.open(job.name())) {
             erasure.builtUpon |= erasure.begunIn.contains(shard)
                     || archive(job).shard(shard).stream()
-                            .anyMatch(row -> erasure.choice.selects(row) && !debt.required.contains(row));
+                            .anyMatch(row -> erasure.in(job.part()).selects(row) && !debt.required.contains(row));
         }
         oracle.changed();
         noteClosures();
@@ -300,11 +301,11 @@ final class RandomOperatorSite implements AutoCloseable {
                 oracle.debts(job.name()).stream()
                         .flatMap(debt ->
                                 Sets.difference(debt.required, archive(job).rows()).stream())
-                        .filter(erasure.choice::selects)
+                        .filter(erasure.in(job.part())::selects)
                         .forEach(row -> erasure.begunIn.add(row.shard()));
 
                 Set<Item> left = archive(job)
-                        .rows(row -> erasure.choice.changes(row)
+                        .rows(row -> erasure.in(job.part()).changes(row)
                                 && oracle.debts(job.name())
                                         .get(row.shard())
                                         .required
@@ -326,9 +327,15 @@ final class RandomOperatorSite implements AutoCloseable {
     }
 
     private void requireReported(RandomOperatorJobFile job, Erasure erasure, JobStatus audit) {
-        long own = archive(job).rows(erasure.choice::changes).size();
-        long inFolder = count(sharing(job), erasure.choice::changes);
-        if (inFolder == 0) {
+        long own = archive(job).rows(erasure.in(job.part())::changes).size();
+        long inFolder = sharing(job).stream()
+                .map(this::archive)
+                .distinct()
+                .mapToLong(archive ->
+                        archive.rows(erasure.in(archive.part())::changes).size())
+                .sum();
+        // An audit under another job file than the ledger's, as just after a restore, changes nothing.
+        if (inFolder == 0 && service.keeps(job.job())) {
             erasure.finishedFor.add(job.name());
         }
         require(!erasure.finishedFor.containsAll(erasure.openFor), CLOSURE, "%s stays open", erasure.id);

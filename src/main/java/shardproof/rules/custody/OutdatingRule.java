@@ -55,6 +55,24 @@ public final class OutdatingRule {
                 .filter(record -> record.digest() != null && !spared.contains(record.id())));
     }
 
+    /**
+     * The ids that the successors of outdated remainders may get when an act withdraws erasures. A withdrawal only adds rows back, so
+     * they still have those that a closed erasure has taken. The ledger runs this in replay.
+     */
+    public static Set<String> byWithdrawal(Custody custody, Act act) {
+        Set<String> ids = idsOf(custody.heirs().stream()
+                .filter(heir ->
+                        act.type() == Act.Type.WITHDRAW && heir.remainder() != null && custody.isOutdated(heir)));
+        for (Erasure erasure : custody.erasures()) {
+            if (act.obligations().contains(erasure.id())) {
+                ids.addAll(ids.stream()
+                        .map(id -> RemainderRule.successorId(id, erasure.id()))
+                        .toList());
+            }
+        }
+        return ids;
+    }
+
     /** A verdict that holds only a remainder of an open erasure proves nothing once that is withdrawn, so it leads no further. */
     public static Set<String> obligationsProvedBy(Custody custody, Heir remainder) {
         Traverser<Provable> upwards = Traverser.forGraph(record -> parentsOf(custody, record)

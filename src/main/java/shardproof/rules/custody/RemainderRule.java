@@ -89,7 +89,7 @@ final class RemainderRule {
             return null;
         }
         Heir next = Heir.remainder(
-                        Obligation.idOf(heir.id(), erasure),
+                        successorId(heir.id(), erasure),
                         heir,
                         heir.digest().plus(taken),
                         heir.home().withNode(null),
@@ -100,6 +100,10 @@ final class RemainderRule {
                         .allMatch(parent -> parent == null || (parent.hasRowsOf(next) && !custody.isOutdated(parent)))
                 ? null
                 : next;
+    }
+
+    static String successorId(String remainder, String withdrawn) {
+        return Obligation.idOf(remainder, withdrawn);
     }
 
     /** Drops each remainder that has rows which a closed erasure took. Its heirs pass to the records that it stood in for. */

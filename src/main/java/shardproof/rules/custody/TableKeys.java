@@ -1,8 +1,8 @@
 package shardproof.rules.custody;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import shardproof.reconcile.SourceKeys;
 
@@ -27,7 +27,10 @@ public final class TableKeys {
         return Remainder.hasUnlistedRows(custody.lineage(custody.open(shard)))
                 ? List.of()
                 : IntStream.range(Math.max(1, all.size() - MOST_LAST_RELEASES), all.size())
-                        .mapToObj(first -> all.stream().skip(first).reduce(SourceKeys::plus).orElseThrow())
+                        .mapToObj(first -> all.stream()
+                                .skip(first)
+                                .reduce(SourceKeys::plus)
+                                .orElseThrow())
                         .toList();
     }
 

@@ -89,12 +89,12 @@ final class Acceptance {
     CompletableFuture<Void> ofShards(List<Integer> shards) {
         Set<Integer> named = Set.copyOf(shards);
         return accept(
-                shards,
-                (failed, pending) -> latestFirst(
-                        failed,
-                        owed -> named.containsAll(moved.shardsOf(owed))
-                                ? refuseMisplaced(owed).thenCompose(done -> takeScope(owed, pending))
-                                : refuse(owed)))
+                        shards,
+                        (failed, pending) -> latestFirst(
+                                failed,
+                                owed -> named.containsAll(moved.shardsOf(owed))
+                                        ? refuseMisplaced(owed).thenCompose(done -> takeScope(owed, pending))
+                                        : refuse(owed)))
                 .thenCompose(done -> total.isToBeRecorded() ? countAccepted() : Futures.done());
     }
 
@@ -105,7 +105,8 @@ final class Acceptance {
                         .filter(heir -> Remainder.isFinal(heir)
                                 && heir.shard() < job.job().shardCount()
                                 && heir.isReadAs(job.terms(), job.context().hashKey())
-                                && !tallies.among(custody.lineage(custody.open(heir.shard()))).isEmpty())
+                                && !tallies.among(custody.lineage(custody.open(heir.shard())))
+                                        .isEmpty())
                         .toList(),
                 Heir::shard);
         return tallies.ofArchive(List.copyOf(uncounted.keySet()), SelectedSums.NONE)

@@ -151,7 +151,8 @@ final class AcceptedTenants {
                 : change(
                         now.stored(),
                         record -> holding.contains(record) && record.remainder() == null && surplus.admits(record));
-        return closest.thenAccept(found -> found.filter(it -> it.rows().count() > stored.rows().count())
+        return closest.thenAccept(found -> found.filter(
+                                it -> it.rows().count() > stored.rows().count())
                         .ifPresent(it -> total.tallies.put(
                                 accepted.admit(made.stored(), it.rows()).rowsId(), it.tally())))
                 .thenCompose(done -> keepVerified(made.stored(), stored, SelectedSums.NONE, holding));

@@ -122,7 +122,9 @@ public final class BaseSearch {
                                                     overlaps(record, others)
                                                             .map(overlap -> new Attempt(
                                                                     record, others, List.of(others, overlap), null)),
-                                                    Stream.concat(byTableKeys(record, others).stream(), byLastTableKeys(record, others)));
+                                                    Stream.concat(
+                                                            byTableKeys(record, others).stream(),
+                                                            byLastTableKeys(record, others)));
                                 }));
     }
 
@@ -171,7 +173,9 @@ public final class BaseSearch {
                 .map(released -> new Attempt(
                         record,
                         rest,
-                        Stream.of(new ProofTask.Keys(released, false), new ProofTask.Keys(released.plus(later.keys()), true))
+                        Stream.of(
+                                        new ProofTask.Keys(released, false),
+                                        new ProofTask.Keys(released.plus(later.keys()), true))
                                 .map(keys -> new ProofTask.Pick(rest.reading(), null, keys, rest.erased()))
                                 .toList(),
                         null));
