@@ -204,6 +204,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Gates and tails at 120 million files](gates-and-tails-at-scale.md)
 - [A hundred jobs and a billion files in 2 GB](a-hundred-jobs.md)
 - [Commands on 10,000 shards](many-shards.md)
+- [Dying workers, and 2,000 shards, on many machines](spot-fleet-run.md)
 - [Straight-line code on the leader](straight-line-code.md)
 - [Scanning an export that has not finished](unfinished-exports.md)
 - [An expiry rule that cost a request for each file](expiry-by-the-rules.md)

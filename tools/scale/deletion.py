@@ -1,4 +1,4 @@
-"""The end of a scale run: certificates and releases for every shard, each held to the estate."""
+"""The end of a scale run: certificates, releases and audits for every shard, each held to the estate."""
 
 import base64
 import json
@@ -47,3 +47,13 @@ def certify_and_release(machine: Machine, job: Path, estate: Estate) -> Iterator
     key, _ = run("public-key", *server)
     run("inspect-evidence", str(evidence), "--key", str(key))
     yield "every certificate and receipt is genuine"
+
+    def counters() -> dict[str, int]:
+        status, _ = run("status", str(job), "--json", *server)
+        return dict(json.loads(status.read_text())["counters"])
+
+    for share in ([], ["--reread", "4%"]):
+        before = counters()
+        _, seconds = run("audit", str(job), *share, *server)
+        spent = {name: count - before.get(name, 0) for name, count in counters().items()}
+        yield f"{' '.join(['audit', *share])} passed in {seconds:.1f} s, with the counters {json.dumps(spent)}"

@@ -60,7 +60,11 @@ class ScaleRunTest {
 
         assertThat(runOnBoth(
                         "--run estate --rows 1000000 --workspaces 20 --shards 2 --release --templates " + templates))
-                .contains("1 of 2 shards VERIFIED", "2 certificates", "released exactly the 64 source files");
+                .contains(
+                        "1 of 2 shards VERIFIED",
+                        "2 certificates",
+                        "released exactly the 64 source files",
+                        "audit --reread 4% passed");
     }
 
     @Test
