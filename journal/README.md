@@ -143,6 +143,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [What engines read from a table](what-engines-read.md)
 - [Ordinary files pass, with warnings](ordinary-files.md)
 - [Tables without a shard column](tables-without-a-shard-column.md)
+- [Tables without a unique key](tables-without-a-unique-key.md)
 - [The leads on files, stores and tables](leads-of-files.md)
 
 ## Stores

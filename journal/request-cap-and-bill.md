@@ -33,12 +33,26 @@ A listing shows the storage class, but neither the encryption nor the archive ti
 So `plan` sends a HEAD for 64 files of each side, and the reader's own code says whether such a file needs a second download. They are spread evenly over the files in the order of size.
 A property of under 2% of the files can be missed, and so can a few huge files, whose requests are then undercounted.
 
+## Where the prices come from
+
+The prices were assumed at first, and were looked up in January 2027. Every one of them held. Amazon's own price tables could not be read, since the stored copies of
+those pages lack them. So each price rests on public copies of Amazon's price list, and none on a bill.
+
 | Figure | Value | From |
 |---|---|---|
-| The quota of KMS | 10,000, 20,000 or 100,000 a second, by region | A copy of the KMS guide's page on request quotas. The design still had the earlier 5,500, 10,000 and 50,000. |
-| KMS | $3 for a million requests | Assumed, as are the next two. Amazon's price tables could not be read. |
-| A million GETs | $0.40, $1 in Infrequent Access, and $10 in Glacier Instant Retrieval | |
-| A GB retrieved | $0.01 and $0.03 in those two | |
-| A read in Intelligent-Tiering | Up to $0.036 a GB | 30 days at $0.023 a month and 60 at $0.0125, instead of $0.004 |
+| The quota of KMS | 10,000, 20,000 or 100,000 a second, by region | A copy of the KMS guide's page on request quotas, and two copies of the General Reference's table. The design still had the earlier 5,500, 10,000 and 50,000. |
+| KMS | $3 for a million requests | A cost example that works it out as $0.03 for 10,000, and several independent lists |
+| A million GETs | $0.40, and $1 in both kinds of Infrequent Access | Infracost's expected output for an S3 bucket. The first is also in quoted rows of the price list for us-east-1 of 25 November 2026. |
+| A million GETs in Glacier Instant Retrieval | $10 | Two projects' tables that keep the price list's own descriptions |
+| A million PUTs or LISTs | $5 | Infracost, and those quoted rows |
+| A GB retrieved | $0.01 in Infrequent Access, and $0.03 in Glacier Instant Retrieval | Infracost for the first, and the quoted rows for the second |
+| A read in Intelligent-Tiering | Up to $0.036 a GB | 30 days at $0.023 a month and 60 at $0.0125, instead of $0.004. Infracost has the first two prices, and the quoted rows the last two. Many guides agree on the days. |
+| Reads of one prefix | 5,500 a second | Quotations of the S3 guide, the latest from October 2026 |
+| A core for an hour | $0.05 | One list gives $0.411 for the eight cores of a c7a.2xlarge. Others differ by region, up to $0.49. |
+
+The search found one thing that the sizing page had not said. Amazon's smaller instances reach their advertised bandwidth only in bursts of 5 to 60 minutes, and the
+job reads for 36. So a worker's 9 Gbit/s must be its baseline. A c6in.2xlarge has 12.5, for about $0.057 a virtual core, but those are threads and not cores.
+
+Not found, or left out: the prices of other regions, the discounts on storage above 50 TB, and the free requests of KMS.
 
 The sizing page had left out that 22 million GETs in Glacier Instant Retrieval cost $220 by themselves.

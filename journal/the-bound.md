@@ -40,4 +40,7 @@ which the 3.01 covers.
    difference zero.
 6. *The job.* Add step 5 over one such bucket for each shard. Their n add up to at most N.
 
+Under `unique: false`, step 5 has only a row r whose copies differ by some d, with 0 < |d| ≤ n/2. If 2^k is the greatest power of two in d, then 2^k values of r's hash make
+the difference zero, and 2^k ≤ n/2. So the last term of the claim becomes (N/2) / (2^128 − N), and the whole is under 3.52 × N × 2^-128.
+
 A scan that takes over an earlier one subtracts the digests of the files that have gone. That arithmetic is exact, so the bound is unchanged.

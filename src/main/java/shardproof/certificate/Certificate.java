@@ -113,9 +113,14 @@ public record Certificate(
 
     private String meaning() {
         String condition = condition();
-        return (condition == null ? "Every key" : "Of the rows with " + condition + ", every key")
+        boolean unique = terms.path("unique").asBoolean(true);
+        String unit = unique ? "key" : "row";
+        return (condition == null ? "Every " : "Of the rows with " + condition + ", every ") + unit
                 + " in the manifest's source files" + (topUp == null ? "" : " that no earlier release covers")
-                + " appears exactly once in its archive files, with equal content, and they hold no other key of this shard"
+                + (unique
+                        ? " appears exactly once in its archive files, with equal content,"
+                        : " has a copy of its own in its archive files,")
+                + " and they hold no other " + unit + " of this shard"
                 + (topUp == null ? "." : " but those of " + topUp.baseRows() + " rows that the archive already owed.")
                 + (condition == null ? "" : " This claims nothing about other rows, a copy of a compared key included.")
                 + (terms.has("erased") ? " Rows that an operator has erased are excepted." : "") + describeGivenUp()

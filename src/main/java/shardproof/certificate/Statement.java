@@ -13,11 +13,12 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class Statement<T> {
     private static final String TYPE = "https://in-toto.io/Statement/v1";
-    private static final int LATEST_VERSION = 3;
+    private static final int LATEST_VERSION = 4;
     private static final String TERMS = "terms";
     private static final List<String> TERM_KEYS = List.of(
             "columns",
             "key",
+            "unique",
             "shards",
             "optional",
             "defaults",
@@ -49,10 +50,7 @@ final class Statement<T> {
                 .put("name", job + "/shard-" + shard + "/manifest")
                 .putObject("digest")
                 .put("sha256", manifestSha256);
-        statement.put(
-                "predicateType",
-                predicateType(
-                        fields.has("topUp") || fields.has("erased") ? LATEST_VERSION : fields.has("range") ? 2 : 1));
+        statement.put("predicateType", predicateType(versionFor(fields)));
         statement.set("predicate", fields.put("meaning", meaning));
         return Json.MAPPER.writeValueAsString(statement);
     }
@@ -101,7 +99,17 @@ final class Statement<T> {
                 .anyMatch(type::equals);
     }
 
-    /** A range, a top-up and an erasure each change the claim, so a verifier that does not know them must not accept the statement. */
+    /** Each of these changes the claim, so a verifier that does not know it must not accept the statement. */
+    private static int versionFor(ObjectNode fields) {
+        if (fields.has("unique")) {
+            return LATEST_VERSION;
+        }
+        if (fields.has("topUp") || fields.has("erased")) {
+            return 3;
+        }
+        return fields.has("range") ? 2 : 1;
+    }
+
     private String predicateType(int version) {
         return "urn:shardproof:" + noun + ":v" + version;
     }

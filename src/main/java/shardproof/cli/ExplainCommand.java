@@ -60,6 +60,10 @@ final class ExplainCommand extends JobCommand {
     public Integer call() throws IOException {
         JobFile file = load();
         Job job = file.job();
+        if (job.keysRepeat()) {
+            throw new BadInputException("explain pairs a key's rows, which `unique: false` does not allow."
+                    + " `offenders` names each key's files, and counts its rows");
+        }
         Map<String, String> key = canonicalKey(job);
         List<KeySearch> searches = new ArrayList<>();
         try (Connection service = where.read()) {

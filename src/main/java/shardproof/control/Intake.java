@@ -57,6 +57,7 @@ record Intake(
         }
         Job job = request.job();
         new Layout(job).requireNoLogin();
+        job.checkRepeatingKeys();
         CsvDialect.requireCounts(job.sources());
         job.shardScheme().checkRange(job.range(), job.shardColumn());
         Views.requireShards(job, request.shards());

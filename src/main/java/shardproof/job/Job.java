@@ -241,6 +241,13 @@ public record Job(
         JobRules.checkName(name);
     }
 
+    /** Throws a {@code BadInputException} unless the sources suit a key that may repeat. The jobs that are derived from one need not. */
+    public void checkRepeatingKeys() {
+        if (keysRepeat) {
+            JobRules.checkRepeatingKeys(sources);
+        }
+    }
+
     /** The type of one of the job's columns. */
     public ColumnType typeOf(String column) {
         return JobRules.typeOf(column, columns);

@@ -29,6 +29,7 @@ public record JobFile(Job job, byte @Nullable [] map) {
                         "name",
                         "columns",
                         "key",
+                        "unique",
                         "shards",
                         "source",
                         "archive",
@@ -85,6 +86,10 @@ public record JobFile(Job job, byte @Nullable [] map) {
                 .ifPresent(given ->
                         given.check(() -> ColumnRules.checkArchiveNulls(archiveSettings, columns, archivePath)));
 
+        boolean keysRepeat = !root.find("unique").map(Setting::flag).orElse(true);
+        if (keysRepeat) {
+            root.get("unique").check(() -> JobRules.checkRepeatingKeys(sources));
+        }
         byte[] map = loadMap.apply(shards);
         String mapSha256 = map == null ? null : Sha256.hex(map);
         return new JobFile(
@@ -102,7 +107,8 @@ public record JobFile(Job job, byte @Nullable [] map) {
                         live,
                         keptUntil,
                         archiveSettings,
-                        shards.scheme()),
+                        shards.scheme(),
+                        keysRepeat),
                 map);
     }
 

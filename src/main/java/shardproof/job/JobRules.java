@@ -62,6 +62,20 @@ final class JobRules {
                 key);
     }
 
+    /** An export that ran twice could double both sides, and then no key would show it. */
+    static void checkRepeatingKeys(List<Job.Source> sources) {
+        for (int shard = 0; shard < sources.size(); shard++) {
+            Job.Source source = sources.get(shard);
+            require(
+                    source.path() == null || source.rows() != null || source.database() != null,
+                    "`unique: false` needs source.rows or source.database, since an export that ran twice could double both sides; shard %d has neither",
+                    shard);
+            require(
+                    source.database() == null || source.database().address().engine() == Engine.POSTGRESQL,
+                    "`unique: false` is not supported with a MySQL database; give source.rows in its place");
+        }
+    }
+
     static void checkSnapshot(@Nullable String snapshot) {
         require(
                 snapshot == null || LABEL.matcher(snapshot).matches(),

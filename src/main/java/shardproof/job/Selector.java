@@ -99,7 +99,10 @@ public record Selector(
         List<Column> read = new ArrayList<>(own.columns);
         SideSettings side = own.settings;
         Set<String> identity = new LinkedHashSet<>();
-        for (String key : job.key()) {
+        // Where keys repeat, only all its values tell a listed row from a later one.
+        Stream<String> others = job.keysRepeat() ? Column.names(job.columns()).stream() : Stream.empty();
+        List<String> mayLack = new ArrayList<>(own.optional);
+        for (String key : Stream.concat(job.key().stream(), others).distinct().toList()) {
             Column column = job.columns().get(Column.names(job.columns()).indexOf(key));
             String name = Column.names(own.columns).stream()
                     .filter(each -> own.isReadAs(each, job.archiveSettings(), column))
@@ -108,8 +111,13 @@ public record Selector(
             if (!Column.names(read).contains(name)) {
                 read.add(column.named(name));
                 side = side.plusColumns(job.archiveSettings().renamed(Map.of(key, name)));
+                if (job.optional().contains(key)) {
+                    mayLack.add(name);
+                }
             }
-            identity.add(name);
+            if (job.key().contains(key) || !selection.redacted().contains(name)) {
+                identity.add(name);
+            }
         }
         selection.selectsBy().stream()
                 .filter(name -> !selection.redacted().contains(name))
@@ -118,7 +126,7 @@ public record Selector(
         return new Selector(
                 new Selection(List.copyOf(identity), List.of(), null, selection.set()),
                 read,
-                own.optional,
+                mayLack,
                 side,
                 "",
                 only,

@@ -40,7 +40,7 @@ public final class DatabaseDraft {
         DatabaseUrl first = DatabaseUrl.parse(DatabaseSection.forShard(url, 0));
         DatabaseTable definition;
         try (var database = new Database(first, System.getenv(), ReadLimits.DEFAULT)) {
-            definition = database.inspect(DatabaseSection.forShard(table, 0));
+            definition = database.inspectForDraft(DatabaseSection.forShard(table, 0));
         }
         List<Column> columns = NaturalTypes.of(definition);
         String placing = definition.primaryKey().getFirst();
@@ -58,7 +58,13 @@ public final class DatabaseDraft {
                         text,
                         "  " + JobDraft.name(column.name()) + ": " + JobDraft.name(column.typeText()),
                         stored.declared()));
-        JobDraft.line(text, "key: " + JobDraft.list(definition.primaryKey()), "the primary key");
+        JobDraft.line(
+                text,
+                "key: " + JobDraft.list(definition.primaryKey()),
+                definition.keysRepeat() ? "an index's columns, which may hold no NULL" : "the primary key");
+        if (definition.keysRepeat()) {
+            JobDraft.line(text, "unique: false", "the table has no primary key");
+        }
         JobDraft.line(
                 text,
                 "# range: {column: NAME, before: VALUE}",

@@ -89,7 +89,7 @@ final class DatabaseTrial {
     private long sample(int shard, SourceDatabase source, ShardRule rule) throws IOException {
         try (var database = Database.of(source);
                 var scanner = new RowScanner(job, rule, new byte[RowScanner.HASH_KEY_BYTES])) {
-            RowSelection selection = RowSelection.of(database.inspect(source.table()), job, shard);
+            RowSelection selection = database.select(source.table(), job, shard);
             if (job.sources().get(shard).readsDatabase()) {
                 database.requireNoUnseenLag(selection.table());
             }

@@ -109,6 +109,11 @@ public final class JobDraft {
                         .formatted(key.distinct(), key.rows()),
                 "");
         line(text, "key: " + list(key.columns()), "");
+        line(
+                text,
+                "# unique: false",
+                (key.repeatsOften() ? "proposed, since many sampled keys repeat: " : "")
+                        + "if the table has no unique key; needs source.rows or source.database");
         propose(text, "", "optional", differences.optional(), "a file that lacks these holds NULL there");
         propose(
                 text,

@@ -18,6 +18,13 @@ record KeyGuess(List<String> columns, int distinct, int rows) {
     /** One row in so many may repeat a key, since the source may be damaged too. */
     private static final int ROWS_A_DUPLICATE = 1000;
 
+    private static final int ROWS_A_REPEAT = 20;
+
+    /** Whether more rows repeat a key than damage is likely to explain. */
+    boolean repeatsOften() {
+        return rows - distinct > rows / ROWS_A_REPEAT;
+    }
+
     /** The columns with a short value in every sampled row or, if there is none, all. */
     static List<TypeGuess> candidates(List<TypeGuess> columns, List<Excerpt> files) {
         List<TypeGuess> flat =

@@ -120,7 +120,7 @@ public final class SourceTenants {
     /** Uses one connection, and keeps to the job's rate. */
     private void readTable(int shard, SourceDatabase source) throws IOException {
         try (var database = new Database(source.address(), System.getenv(), ReadLimits.DEFAULT)) {
-            RowSelection rows = RowSelection.of(database.inspect(source.table()), job, shard);
+            RowSelection rows = database.select(source.table(), job, shard);
             RateLimiter rate = RateLimiter.create(
                     source.rowsPerSecond() == null
                             ? Double.MAX_VALUE

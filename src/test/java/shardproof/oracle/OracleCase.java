@@ -4,14 +4,17 @@ import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -34,9 +37,9 @@ final class OracleCase {
     private final Consumer<String> seen;
 
     /** {@code seen} hears of each thing that was compared, so that a run can show that it compared some of each. */
-    OracleCase(long seed, Path folder, Consumer<String> seen) {
+    OracleCase(long seed, boolean keysRepeat, Path folder, Consumer<String> seen) {
         this.dice = new Dice(seed);
-        this.job = new RandomJob(dice);
+        this.job = new RandomJob(dice, keysRepeat);
         this.folder = folder;
         this.seen = seen;
     }
@@ -44,7 +47,7 @@ final class OracleCase {
     void run(DuckDb duck) throws Exception {
         RandomFiles files = new RandomFiles(dice, job, seen);
         RandomWriter writer = new RandomWriter(dice, duck, seen);
-        JobFile jobFile = JobFile.load(job.write(folder));
+
         files.damage(dice.oneOf(0, 1, 1, 2, 4, 10, 40));
         if (dice.oneIn(20)) {
             files.spoil();
@@ -58,11 +61,12 @@ final class OracleCase {
                 files.addTenant();
             }
             files.write(folder, writer);
+            List<SqlAnswer.Shard> answer = SqlAnswer.of(duck, job, Maps.filterKeys(files.files(), job::sees));
+            JobFile jobFile = JobFile.load(job.write(folder, Lists.transform(answer, SqlAnswer.Shard::sourceRows)));
             if (job.settings.rangeField != null && !dice.oneIn(3)) {
                 verifyAnotherWave();
             }
             JobStatus status = verify(jobFile);
-            List<SqlAnswer.Shard> answer = SqlAnswer.of(duck, job, Maps.filterKeys(files.files(), job::sees));
             assertThat(status.shards()).hasSameSizeAs(answer);
             for (int shard = 0; shard < answer.size(); shard++) {
                 ShardStatus actual = status.shards().get(shard);
@@ -174,7 +178,13 @@ final class OracleCase {
                                     : offender.archiveCopy().label())
                     .as("%s: archive's copy of %s", where, offender)
                     .isEqualTo(offence.archiveCopy());
+            assertThat(Arrays.asList(offender.sourceRows(), offender.archiveRows()))
+                    .as("%s: rows of %s", where, offender)
+                    .isEqualTo(Arrays.asList(offence.sourceRows(), offence.archiveRows()));
             seen.accept(offence.kind());
+            if (!Objects.equals(offence.sourceRows(), offence.archiveRows())) {
+                seen.accept(offence.kind() + " with unequal counts");
+            }
         }
         if (actual.totals() != null) {
             compareTotals(where, actual, expected);

@@ -38,18 +38,7 @@ class OracleTest {
 
     @Test
     void theVerifierAgreesWithAnExactComparison() throws Exception {
-        int threads = Math.min(16, Runtime.getRuntime().availableProcessors());
-        try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
-            for (Future<Void> done : pool.invokeAll(Collections.<Callable<Void>>nCopies(threads, this::runCases))) {
-                done.get();
-            }
-        }
-
-        System.out.println("Oracle compared " + TreeMultiset.create(seen));
-        assertThat(failures)
-                .withFailMessage(() -> String.join("\n", failures.values()))
-                .isEmpty();
-        assertThat(seen.count("first run")).isEqualTo(cases);
+        runAll(cases, false);
         if (cases >= QUICK_CASES) {
             assertThat(seen.elementSet())
                     .contains("VERIFIED", "MISMATCH", "REFUSED", "truncated", "later run", "range")
@@ -60,15 +49,42 @@ class OracleTest {
         }
     }
 
-    private Void runCases() throws Exception {
+    @Test
+    void soItDoesOnTablesWithoutAUniqueKey() throws Exception {
+        runAll(Math.max(1, cases / 2), true);
+        if (cases >= QUICK_CASES) {
+            assertThat(seen.elementSet())
+                    .contains("VERIFIED", "MISMATCH", "truncated", "later run", "range")
+                    .contains("misplaced", "missing", "extra", "altered", "altered with unequal counts")
+                    .doesNotContain("duplicate");
+        }
+    }
+
+    private void runAll(int count, boolean keysRepeat) throws Exception {
+        int threads = Math.min(16, Runtime.getRuntime().availableProcessors());
+        try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+            for (Future<Void> done :
+                    pool.invokeAll(Collections.<Callable<Void>>nCopies(threads, () -> runCases(count, keysRepeat)))) {
+                done.get();
+            }
+        }
+
+        System.out.println("Oracle compared " + TreeMultiset.create(seen));
+        assertThat(failures)
+                .withFailMessage(() -> String.join("\n", failures.values()))
+                .isEmpty();
+        assertThat(seen.count("first run")).isEqualTo(count);
+    }
+
+    private Void runCases(int count, boolean keysRepeat) throws Exception {
         try (DuckDb duck = new DuckDb(1)) {
             for (long seed = nextSeed.getAndIncrement();
-                    seed < firstSeed + cases && failures.size() < MAX_FAILURES;
+                    seed < firstSeed + count && failures.size() < MAX_FAILURES;
                     seed = nextSeed.getAndIncrement()) {
                 Path folder = Files.createTempDirectory(scratch(), "oracle-" + seed + "-")
                         .toRealPath();
                 try {
-                    new OracleCase(seed, folder, seen::add).run(duck);
+                    new OracleCase(seed, keysRepeat, folder, seen::add).run(duck);
                     MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
                 } catch (Exception | AssertionError e) {
                     String cause = e instanceof AssertionError ? e.getMessage() : Throwables.getStackTraceAsString(e);

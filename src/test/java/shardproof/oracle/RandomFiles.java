@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +39,9 @@ final class RandomFiles {
             byKey.put(job.key.stream().map(field -> field.of(row)).toList(), row);
         }
         List<List<Object>> rows = new ArrayList<>(byKey.values());
+        if (job.keysRepeat) {
+            addRepeats(rows);
+        }
         if (dice.nextBoolean()) {
             rows.sort(job.key.stream()
                     .map(RandomFiles::order)
@@ -52,6 +56,18 @@ final class RandomFiles {
                 .collect(groupingBy(job::pathValues, LinkedHashMap::new, toList()))
                 .forEach((values, members) -> cutIntoFiles(null, values, members));
         undamaged = copy(files);
+    }
+
+    /** Adds equal rows and other rows of the same key, in even numbers too, which a careless sum would cancel. */
+    private void addRepeats(List<List<Object>> rows) {
+        for (int left = dice.oneOf(1, 5, 40); left > 0; left--) {
+            List<Object> model = dice.pick(rows);
+            List<Object> row = dice.nextBoolean() ? model : job.newRow();
+            for (Field field : job.key) {
+                row = field.replace(row, field.of(model));
+            }
+            rows.addAll(Collections.nCopies(dice.oneOf(1, 1, 2, 4, 64), row));
+        }
     }
 
     Map<Place, List<List<Object>>> files() {

@@ -31,6 +31,7 @@ final class RandomJob {
     /** Null under the rule {@code modulo}. */
     final RandomRule rule;
 
+    final boolean keysRepeat;
     final boolean ignoresUnmapped;
     final boolean namesShards;
 
@@ -46,7 +47,8 @@ final class RandomJob {
     private final boolean hiveNames;
     private final boolean paddedInts;
 
-    RandomJob(Dice dice) {
+    RandomJob(Dice dice, boolean keysRepeat) {
+        this.keysRepeat = keysRepeat;
         boolean mapped = !dice.oneIn(3);
         int keySize = 1 + dice.nextInt(3);
         List<Integer> order = dice.shuffled(
@@ -168,7 +170,13 @@ final class RandomJob {
                         ""));
     }
 
-    Path write(Path folder) throws IOException {
+    /** {@code counts} has each shard's source rows, which only a job without a unique key is given. */
+    Path write(Path folder, List<Long> counts) throws IOException {
+        Files.writeString(
+                folder.resolve("counts.csv"),
+                IntStream.range(0, shardCount)
+                        .mapToObj(shard -> shard + "," + counts.get(shard) + "\n")
+                        .collect(Collectors.joining("", "shard,rows\n", "")));
         if (hasMapFile()) {
             Files.writeString(
                     folder.resolve("shards.csv"),
@@ -207,12 +215,12 @@ final class RandomJob {
                                                 .toList()
                                 : ""),
                 sourcePattern,
-                settings.ofSide(true),
+                settings.ofSide(true) + (keysRepeat ? ", rows: counts.csv" : ""),
                 archivePath(pathFields.stream()
                         .map(field -> "{" + field.name() + (field.type() == Type.INT && paddedInts ? ":05}" : "}"))
                         .toList()),
                 settings.ofSide(false) + (ignoresUnmapped ? ", unmapped: ignore" : ""),
                 offenderCap,
-                settings.ofJob());
+                (keysRepeat ? "unique: false\n" : "") + settings.ofJob());
     }
 }

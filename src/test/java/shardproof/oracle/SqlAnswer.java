@@ -32,13 +32,16 @@ final class SqlAnswer {
     /**
      * @param columns those in which the key's rows differ
      * @param archiveCopy for a key with a misplaced source row, how the archive's rows of it compare; else null
+     * @param sourceRows like {@code archiveRows}, null unless keys may repeat
      */
     record Offence(
             String kind,
             List<String> sourceFiles,
             List<String> archiveFiles,
             List<String> columns,
-            String archiveCopy) {}
+            String archiveCopy,
+            Long sourceRows,
+            Long archiveRows) {}
 
     static List<Shard> of(DuckDb duck, RandomJob job, Map<Place, List<List<Object>>> files) throws SQLException {
         load(duck, job, files);
@@ -57,7 +60,9 @@ final class SqlAnswer {
                 rule(job),
                 inside(job.settings),
                 inside(job.settings).replace("axis", "folder_axis")));
-        List<List<String>> offenders = duck.query("""
+        List<List<String>> offenders = job.keysRepeat
+                ? ofRepeatingKeys(duck, job)
+                : duck.query("""
                 SELECT * FROM (
                   SELECT shard,
                          CASE WHEN bool_or(misplaced) THEN 'misplaced'
@@ -69,7 +74,7 @@ final class SqlAnswer {
                          string_agg(DISTINCT file, '|') FILTER (in_source),
                          string_agg(DISTINCT file, '|') FILTER (NOT in_source),
                          concat_ws('|', %3$s),
-                         CASE WHEN bool_or(misplaced AND in_source) THEN any_value(copy) END,
+                         CASE WHEN bool_or(misplaced AND in_source) THEN any_value(copy) END, NULL, NULL,
                          %2$s
                   FROM placed JOIN (
                     -- A shard's source rows are held against the archive's rows of their key, in whichever shard.
@@ -81,13 +86,14 @@ final class SqlAnswer {
                   WHERE inside AND NOT faulty GROUP BY shard, %2$s)
                 WHERE kind IS NOT NULL
                 """.formatted(
-                join(job.fields, ", ", Field::name),
-                join(job.key, ", ", Field::name),
-                join(
-                        job.fields,
-                        ", ",
-                        field -> "CASE WHEN count(DISTINCT [%1$s]) > 1 THEN '%1$s' END".formatted(field.name())),
-                job.shardCount));
+                                join(job.fields, ", ", Field::name),
+                                join(job.key, ", ", Field::name),
+                                join(
+                                        job.fields,
+                                        ", ",
+                                        field -> "CASE WHEN count(DISTINCT [%1$s]) > 1 THEN '%1$s' END"
+                                                .formatted(field.name())),
+                                job.shardCount));
         List<List<String>> counts = duck.query("""
                 SELECT count(*) FILTER (inside AND in_source), count(*) FILTER (inside AND NOT in_source),
                        count(*) FILTER (faulty) + (SELECT count(*) FROM placed WHERE faulty AND NOT in_source),
@@ -97,20 +103,58 @@ final class SqlAnswer {
                 FROM range(%s) LEFT JOIN placed ON shard = range GROUP BY range ORDER BY range
                 """.formatted(job.shardCount));
         return IntStream.range(0, job.shardCount)
-                .mapToObj(shard -> shard(shard, counts.get(shard), offenders))
+                .mapToObj(shard -> shard(shard, counts.get(shard), offenders, job.keysRepeat))
                 .toList();
     }
 
-    private static Shard shard(int shard, List<String> counts, List<List<String>> allOffenders) {
+    /** A row's surplus is by how many copies the source exceeds the archive. A column differs if one of its values has any. */
+    private static List<List<String>> ofRepeatingKeys(DuckDb duck, RandomJob job) throws SQLException {
+        String key = join(job.key, ", ", Field::name);
+        String surplus = "sum(if(in_source, 1, -1)) OVER (PARTITION BY shard, " + key + ", %s)";
+        return duck.query("""
+                SELECT * FROM (
+                  SELECT shard,
+                    CASE WHEN bool_or(misplaced) THEN 'misplaced'
+                         WHEN max(surplus) > 0 AND min(surplus) < 0 THEN 'altered'
+                         WHEN max(surplus) > 0 THEN 'missing'
+                         WHEN min(surplus) < 0 THEN 'extra'
+                    END AS kind,
+                    string_agg(DISTINCT file, '|') FILTER (in_source),
+                    string_agg(DISTINCT file, '|') FILTER (NOT in_source),
+                    CASE WHEN count_if(in_source) = count_if(NOT in_source) THEN nullif(concat_ws('|', %4$s), '') END,
+                    NULL, count_if(in_source), count_if(NOT in_source), %1$s
+                  FROM (SELECT *, %2$s AS surplus, %3$s FROM placed WHERE inside AND NOT faulty AND shard IS NOT NULL)
+                  GROUP BY shard, %1$s)
+                WHERE kind IS NOT NULL
+                """.formatted(
+                key,
+                surplus.formatted(join(job.fields, ", ", Field::name)),
+                join(job.fields, ", ", field -> surplus.formatted(field.name()) + " AS surplus_" + field.name()),
+                join(
+                        job.fields,
+                        ", ",
+                        field -> "CASE WHEN max(surplus_%1$s) > 0 THEN '%1$s' END".formatted(field.name()))));
+    }
+
+    private static Shard shard(int shard, List<String> counts, List<List<String>> allOffenders, boolean counted) {
         Map<List<String>, Offence> offenders = new HashMap<>();
         for (List<String> row : allOffenders) {
             if (Integer.parseInt(row.get(0)) == shard) {
                 offenders.put(
-                        row.subList(6, row.size()),
-                        new Offence(row.get(1), split(row.get(2)), split(row.get(3)), split(row.get(4)), row.get(5)));
+                        row.subList(8, row.size()),
+                        new Offence(
+                                row.get(1),
+                                split(row.get(2)),
+                                split(row.get(3)),
+                                split(row.get(4)),
+                                row.get(5),
+                                counted ? Long.valueOf(row.get(6)) : null,
+                                counted ? Long.valueOf(row.get(7)) : null));
             }
         }
-        String cause = !counts.get(2).equals("0") ? "part-" : counts.get(3).equals("false") ? "no data file" : null;
+        String cause = !counts.get(2).equals("0")
+                ? "part-"
+                : (counts.get(3).equals("false") && !counted) ? "no data file" : null;
         String verdict = cause != null ? "REFUSED" : offenders.isEmpty() ? "VERIFIED" : "MISMATCH";
         return new Shard(
                 verdict,

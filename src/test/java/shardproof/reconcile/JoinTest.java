@@ -177,13 +177,48 @@ class JoinTest {
         assertThat(join.sums().difference().count()).isEqualTo(10_000);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 0, ''", "2, 0, MISSING", "0, 2, EXTRA", "4, 2, ALTERED"})
+    void aKeyWithMoreRowsThanFitIsJudgedByItsFewSurplusOnes(int lost, int gained, String kind) throws IOException {
+        Random random = new Random(5);
+        List<Copy> copies = new ArrayList<>();
+        for (int number = 0; number < 20_000; number++) {
+            One row = new One(CELL, 7, "key", random.nextLong(), random.nextLong(), false);
+            copies.addAll(Collections.nCopies(number == 0 ? 1 + lost : 1, new Copy(row, true, number % 3)));
+            copies.addAll(Collections.nCopies(number == 1 ? 1 + gained : 1, new Copy(row, false, number % 2)));
+        }
+        Collections.shuffle(copies, random);
+        write(copies, 100_000, true);
+        var spill = new Scratch(new MemoryStore(), "/own/", "job");
+
+        Join join = Join.run(
+                scratch, inputs, SHARD, bytes, Slice.ALL, 10, KeyTable.ofRepeatingKeys(2, spill, 100_000), AMPLE);
+
+        assertThat(join.offences())
+                .map(offence -> offence.kind() + " " + offence.counts())
+                .isEqualTo(
+                        kind.isEmpty()
+                                ? List.of()
+                                : List.of(kind + " " + new Offender.Counts(20_000 + lost, 20_000 + gained)));
+        assertThat(join.sums().difference())
+                .isEqualTo(copies.stream()
+                        .map(copy -> copy.source
+                                ? Rows.digest(List.of(copy.row))
+                                : Digest.EMPTY.minus(Rows.digest(List.of(copy.row))))
+                        .reduce(Digest.EMPTY, Digest::plus));
+    }
+
     private void write(List<Copy> copies, long budgetBytes) {
+        write(copies, budgetBytes, false);
+    }
+
+    private void write(List<Copy> copies, long budgetBytes, boolean keysRepeat) {
         for (boolean source : List.of(true, false)) {
             Side side = source ? Side.SOURCE : Side.ARCHIVE;
             Leads leads =
                     new Leads(SHARD, List.of(), IntStream.range(0, 100).boxed().toList(), List.of());
             JoinRecords writer =
-                    new JoinRecords(new RunWriter(scratch, budgetBytes), new Wanted(List.of(leads), side), false);
+                    new JoinRecords(new RunWriter(scratch, budgetBytes), new Wanted(List.of(leads), side), keysRepeat);
             copies.stream()
                     .filter(copy -> copy.source == source)
                     .collect(Collectors.groupingBy(

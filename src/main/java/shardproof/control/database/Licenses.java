@@ -82,6 +82,8 @@ public record Licenses(JobState job, int shard, List<LicensedRows> all) {
     boolean cover(TableContent content, @Nullable Digest rows) {
         return coverBytes(content)
                 || (rows != null
+                        // Where keys repeat, late rows can give the digest of released ones.
+                        && !job.job().keysRepeat()
                         && rows.count() == content.rows()
                         && all.stream()
                                 .filter(each -> isReadOtherwise(each)

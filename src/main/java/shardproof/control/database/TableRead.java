@@ -178,7 +178,7 @@ public final class TableRead {
     }
 
     /** Only as many slices are asked for at once as can run, so a caller who leaves ends the load on the server. */
-    private CompletableFuture<Found> readWithin(DatabaseResult.TableCount table, List<KeySlice> slices) {
+    CompletableFuture<Found> readWithin(DatabaseResult.TableCount table, List<KeySlice> slices) {
         var sums = new SliceSum[slices.size()];
         var digests = new Digest[slices.size()];
         var guardSums = new Long[slices.size()];

@@ -97,7 +97,7 @@ public final class Certificates {
     public static boolean states(Certificate certificate, Terms terms) {
         ObjectNode stated = certificate.terms();
         ObjectNode expected = describe(terms, new Job.Source(null, null, null));
-        return (stated.isEmpty() ? Stream.of("range") : Stream.of("key", "range"))
+        return (stated.isEmpty() ? Stream.of("range") : Stream.of("key", "unique", "range"))
                 .allMatch(key -> stated.path(key).equals(expected.path(key)));
     }
 
@@ -106,6 +106,9 @@ public final class Certificates {
         ObjectNode columns = root.putObject("columns");
         terms.columns().forEach(column -> columns.put(column.name(), column.typeText()));
         root.set("key", Json.MAPPER.valueToTree(terms.key()));
+        if (terms.keysRepeat()) {
+            root.put("unique", false);
+        }
         Placing placing = terms.placing();
         if (placing != null && !placing.scheme().equals(ShardScheme.SINGLE)) {
             ObjectNode shards = root.putObject("shards")

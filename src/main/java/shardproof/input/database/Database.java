@@ -19,6 +19,7 @@ import shardproof.input.InputException;
 import shardproof.input.database.ServerConnection.Step;
 import shardproof.job.DatabaseUrl;
 import shardproof.job.Engine;
+import shardproof.job.Job;
 import shardproof.job.SourceDatabase;
 
 /**
@@ -75,17 +76,34 @@ public final class Database implements AutoCloseable {
         return locked(table, sql -> String.join(" ", dialect.origin(sql, table)));
     }
 
-    /** Takes the name as SQL spells it, and refuses a table whose rows cannot all be read. */
+    /** Takes the name as SQL spells it, and refuses a table whose rows cannot all be read by their primary key. */
     public DatabaseTable inspect(String name) throws InputException {
-        DatabaseTable table = transaction(limits.statementTimeout(), sql -> dialect.find(sql, name));
-        if (table.primaryKey().isEmpty()) {
-            throw DatabaseTable.unsupported(
-                    table.label(), "has no primary key, by which it could be read in slices. Add one.");
-        }
-        for (DatabaseColumn column : table.keyColumns()) {
-            table.requireReadable(column);
-        }
-        return table;
+        return SliceKeys.primary(describe(name));
+    }
+
+    /** The same for a draft, which takes the columns of an index for the key of a table without one. */
+    public DatabaseTable inspectForDraft(String name) throws InputException {
+        DatabaseTable table = describe(name);
+        return table.primaryKey().isEmpty() && url.engine() == Engine.POSTGRESQL
+                ? SliceKeys.proposed(table, orderedIndexes(table))
+                : SliceKeys.primary(table);
+    }
+
+    /** The rows of the named table that a job compares for a shard. It refuses a table that does not fit the job. */
+    public RowSelection select(String name, Job job, int shard) throws InputException {
+        DatabaseTable table = describe(name);
+        return RowSelection.of(
+                job.keysRepeat() ? SliceKeys.ofJob(table, orderedIndexes(table), job, shard) : SliceKeys.primary(table),
+                job,
+                shard);
+    }
+
+    private DatabaseTable describe(String name) throws InputException {
+        return transaction(limits.statementTimeout(), sql -> dialect.find(sql, name));
+    }
+
+    private List<List<String>> orderedIndexes(DatabaseTable table) throws InputException {
+        return transaction(limits.statementTimeout(), sql -> dialect.orderedIndexes(sql, table));
     }
 
     public String place() {
@@ -235,7 +253,9 @@ public final class Database implements AutoCloseable {
                 selection,
                 limits.statementTimeout(),
                 sql -> sql.rows("SELECT "
-                        + Sql.list(table.keyColumns(), column -> "concat(" + dialect.reference(column) + ")") + ", "
+                        + table.keyColumns().stream()
+                                .map(column -> "concat(" + dialect.reference(column) + "), ")
+                                .collect(Collectors.joining())
                         + bytes
                         + " FROM " + dialect.from(table)
                         + sql.where(
@@ -256,11 +276,13 @@ public final class Database implements AutoCloseable {
     }
 
     /** The sink gets each row once, even if the statement has to be repeated. */
-    SliceChecksum find(
+    RowChecksum find(
             DatabaseTable table, String condition, List<Dialect.ComputedField> computed, Dialect.RecordSink sink)
             throws InputException, FileFault {
-        var checksum = new SliceChecksum();
-        return locked(table, sql -> {
+        RowChecksum checksum = RowChecksum.of(table);
+        // One key may have most of the table's rows.
+        Duration timeout = table.keysRepeat() ? COUNT_TIMEOUT : limits.statementTimeout();
+        return locked(new RowSelection(table, null), timeout, sql -> {
             checksum.rewind();
             dialect.fetch(sql, table, condition, computed, row -> {
                 if (checksum.add(row)) {

@@ -1,5 +1,6 @@
 package shardproof.input.database;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -13,13 +14,29 @@ import shardproof.job.Engine;
  * A table's definition, as far as its rows and their order depend on it.
  *
  * @param columns every column, in the stored order
- * @param primaryKey its columns' names, in its order
+ * @param primaryKey the names of the columns by which it is cut into slices, in their index's order
+ * @param keysRepeat whether it is read under {@code unique: false}, so that those are the job's key, and no primary one
  */
 public record DatabaseTable(
-        Engine engine, String schema, String name, List<DatabaseColumn> columns, List<String> primaryKey) {
+        Engine engine,
+        String schema,
+        String name,
+        List<DatabaseColumn> columns,
+        List<String> primaryKey,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keysRepeat) {
     public DatabaseTable {
         columns = List.copyOf(columns);
         primaryKey = List.copyOf(primaryKey);
+    }
+
+    /** A table as its catalog has it. */
+    public DatabaseTable(
+            Engine engine, String schema, String name, List<DatabaseColumn> columns, List<String> primaryKey) {
+        this(engine, schema, name, columns, primaryKey, false);
+    }
+
+    DatabaseTable withRepeatingKey(List<String> key) {
+        return new DatabaseTable(engine, schema, name, columns, key, true);
     }
 
     /** Its name for a message. */
@@ -62,9 +79,14 @@ public record DatabaseTable(
                 .toList();
     }
 
+    /** See {@link PostgresValues#hiddenTexts}. */
+    boolean hasHiddenTexts() {
+        return checksummedFields() > columns.size();
+    }
+
     /** How many fields of a fetched row come before the computed ones. */
     int checksummedFields() {
-        return columns.size() + columnsWithHiddenText().size();
+        return columns.size() + columnsWithHiddenText().size() + (keysRepeat ? 1 : 0);
     }
 
     List<DatabaseColumn> keyColumns() {

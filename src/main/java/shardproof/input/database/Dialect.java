@@ -56,6 +56,11 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
     /** Keeps the table's definition from changing until the transaction ends, and returns it as it now is. */
     abstract DatabaseTable lock(Sql sql, DatabaseTable table) throws SQLException, InputException;
 
+    /** The leading columns of each index in whose order all rows can be read. It is asked only of PostgreSQL. */
+    List<List<String>> orderedIndexes(Sql sql, DatabaseTable table) throws SQLException {
+        return List.of();
+    }
+
     abstract ServerPosition position(Sql sql) throws SQLException;
 
     /** The same, with as much of a locked table in its identifier as a guard needs. */
@@ -120,6 +125,9 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
     final List<String> nextBound(Sql sql, RowSelection selection, List<String> bound, int rows) throws SQLException {
         DatabaseTable table = selection.table();
         List<DatabaseColumn> key = table.keyColumns();
+        if (key.isEmpty()) {
+            return List.of();
+        }
         // Strictly greater, so that the bounds rise in the very order by which slices are selected.
         String after = bound.isEmpty() ? "" : " AND " + compareKey(key, ">", bound);
         List<List<String>> found =
@@ -180,7 +188,8 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
                 terms.add("CAST(" + reference(column) + " AS BINARY) <> " + text(column.type(), selection.nullText()));
             }
         }
-        return terms.isEmpty() ? "TRUE" : String.join(" AND ", terms);
+        String all = terms.isEmpty() ? "TRUE" : String.join(" AND ", terms);
+        return slice.oldest() == null ? all : PostgresSql.oldest(from(table), all, slice.oldest());
     }
 
     final String compare(DatabaseColumn column, String operator, String bound) {

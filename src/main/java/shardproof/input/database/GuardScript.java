@@ -87,7 +87,9 @@ public final class GuardScript {
         for (int index = 0; index < content.slices().size(); index++) {
             SliceSum slice = content.slices().get(index);
             if (slice.rows() > 0) {
-                body.append(sum("SELECT " + rowHash + "\nFROM " + rowsOf(slice)))
+                // An offset keeps the planner from hashing each row once for every sum.
+                body.append(sum("SELECT " + rowHash + "\nFROM " + rowsOf(slice)
+                                + (table.keysRepeat() ? " OFFSET 0" : "")))
                         .append(require(matches(slice), differs(index)));
             }
         }
@@ -152,11 +154,14 @@ public final class GuardScript {
                 + IS_LOCKED;
     }
 
-    /** The same as {@link SliceChecksum}. */
-    private static String sum(String hashes) {
+    /** The same as the table's {@link RowChecksum}. */
+    private String sum(String hashes) {
+        String checksum = table.keysRepeat()
+                ? SummedChecksum.SQL
+                : "pg_catalog.sha256(pg_catalog.string_agg(hash, ''::bytea ORDER BY hash))";
         return "WITH hashes AS (\n" + (hashes + ")").indent(2)
                 + "SELECT pg_catalog.count(*),\n"
-                + "  pg_catalog.encode(pg_catalog.sha256(pg_catalog.string_agg(hash, ''::bytea ORDER BY hash)), 'hex')\n"
+                + "  pg_catalog.encode(" + checksum + ", 'hex')\n"
                 + "INTO found_rows, found_sum FROM hashes;\n";
     }
 

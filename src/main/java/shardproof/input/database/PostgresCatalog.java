@@ -3,6 +3,7 @@ package shardproof.input.database;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import shardproof.format.FileFault;
@@ -60,6 +61,25 @@ final class PostgresCatalog {
                 WHERE conrelid = ?::oid AND contype = 'p' AND attrelid = conrelid AND attnum = k.number ORDER BY k.place
                 """, facts.getFirst());
         return new DatabaseTable(Engine.POSTGRESQL, schema, name, columns(facts.getFirst()), key);
+    }
+
+    /** See {@link Dialect#orderedIndexes}. */
+    List<List<String>> orderedIndexes() throws SQLException {
+        sql.execute(PostgresSql.searchPath(List.of()));
+        Map<String, List<String>> byIndex = new LinkedHashMap<>();
+        // A column counts only if no expression comes before it.
+        sql.rows("""
+                SELECT c.relname, attname
+                FROM pg_index i JOIN pg_class c ON c.oid = indexrelid JOIN pg_am m ON m.oid = c.relam,
+                  unnest(indkey::int2[]) WITH ORDINALITY AS k (number, place), pg_attribute
+                WHERE indrelid = (%s) AND amname = 'btree' AND indisvalid AND indpred IS NULL
+                  AND k.place <= indnkeyatts AND 0 <> ALL ((indkey::int2[])[0:k.place - 1])
+                  AND attrelid = indrelid AND attnum = k.number
+                ORDER BY c.relname, k.place
+                """.formatted(PostgresSql.oid(schema, name)))
+                .forEach(row -> byIndex.computeIfAbsent(row.getFirst(), _ -> new ArrayList<>())
+                        .add(row.getLast()));
+        return List.copyOf(byIndex.values());
     }
 
     private List<DatabaseColumn> columns(String relation) throws SQLException, InputException {

@@ -123,8 +123,13 @@ final class PostgresDialect extends Dialect {
     DatabaseTable lock(Sql sql, DatabaseTable table) throws SQLException, InputException {
         sql.execute("LOCK TABLE " + PostgresSql.name(table.schema(), table.name()) + " IN ACCESS SHARE MODE");
         DatabaseTable now = new PostgresCatalog(sql, table.schema(), table.name()).describe();
-        sql.execute(PostgresSql.searchPath(now.keyColumns()));
-        return now;
+        sql.execute(PostgresSql.searchPath(table.keyColumns()));
+        return table.keysRepeat() ? now.withRepeatingKey(table.primaryKey()) : now;
+    }
+
+    @Override
+    List<List<String>> orderedIndexes(Sql sql, DatabaseTable table) throws SQLException {
+        return new PostgresCatalog(sql, table.schema(), table.name()).orderedIndexes();
     }
 
     @Override
@@ -203,7 +208,7 @@ final class PostgresDialect extends Dialect {
     void fetch(Sql sql, DatabaseTable table, String condition, List<ComputedField> computed, RecordSink sink)
             throws SQLException, InputException, FileFault {
         String fields = Sql.list(table.columns(), this::reference)
-                + (table.columnsWithHiddenText().isEmpty() ? "" : ", " + PostgresValues.hiddenTexts(table))
+                + (!table.hasHiddenTexts() ? "" : ", " + PostgresValues.hiddenTexts(table))
                 + (computed.isEmpty() ? "" : ", " + Sql.list(computed, ComputedField::sql));
         CopyOut copy = sql.connection()
                 .unwrap(PGConnection.class)

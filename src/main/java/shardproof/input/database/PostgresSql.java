@@ -76,6 +76,14 @@ final class PostgresSql {
                 """.formatted(oid(schema, name));
     }
 
+    /** Narrows a condition to so many of its rows, which the earliest transactions have written. */
+    static String oldest(String from, String condition, long rows) {
+        // The age of a frozen row can wrap round to a negative one.
+        String age = "(pg_catalog.age(t.xmin)::pg_catalog.int8 & 4294967295)";
+        return "%1$s AND %2$s >= (SELECT %2$s FROM %3$s WHERE %1$s ORDER BY 1 DESC OFFSET %4$s LIMIT 1)"
+                .formatted(condition, age, from, rows - 1);
+    }
+
     /** Selects the oid of the table that now has this name. */
     static String oid(String schema, String name) {
         return "SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE n.nspname = "

@@ -2,6 +2,8 @@ package shardproof.input.database;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.input.database.Dialect.ComputedField;
 import shardproof.row.Column;
@@ -39,11 +41,18 @@ final class PostgresValues {
         return type.contains(XML);
     }
 
-    /** For each of {@link DatabaseTable#columnsWithHiddenText}, a text that changes with any xml within it. */
+    /**
+     * For each of {@link DatabaseTable#columnsWithHiddenText}, a text that changes with any xml within it.
+     * Where keys repeat, the transaction that wrote the row follows. Only that tells a late row from a deleted one that it equals.
+     */
     static String hiddenTexts(DatabaseTable table) {
-        return Sql.list(
-                table.columnsWithHiddenText(),
-                column -> gather(column.type(), XML, "t." + PostgresSql.identifier(column.name()), AS_TEXT) + AS_TEXT);
+        return Stream.concat(
+                        table.columnsWithHiddenText().stream()
+                                .map(column -> gather(
+                                        column.type(), XML, "t." + PostgresSql.identifier(column.name()), AS_TEXT)),
+                        table.keysRepeat() ? Stream.of("t.xmin") : Stream.empty())
+                .map(value -> value + AS_TEXT)
+                .collect(Collectors.joining(", "));
     }
 
     /** An array of every oid within a value. */

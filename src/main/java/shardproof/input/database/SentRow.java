@@ -20,8 +20,7 @@ final class SentRow {
         String columns = anyUnstable(table.columns())
                 ? slice(whole, "1, 4") + fields(table.columns(), column -> "t." + PostgresSql.identifier(column.name()))
                 : whole;
-        return columns
-                + (table.columnsWithHiddenText().isEmpty() ? "" : " || " + from(5, PostgresValues.hiddenTexts(table)));
+        return columns + (!table.hasHiddenTexts() ? "" : " || " + from(5, PostgresValues.hiddenTexts(table)));
     }
 
     /** Appends each one's type, length and bytes. */

@@ -1,6 +1,7 @@
 package shardproof.input.database;
 
 import static shardproof.common.Sha256.BYTES;
+import static shardproof.input.database.RowChecksum.requireSame;
 
 import java.security.DigestException;
 import java.security.MessageDigest;
@@ -11,7 +12,7 @@ import shardproof.input.InputException;
 import shardproof.row.Encoding;
 
 /** The SHA-256 of the sorted SHA-256s of rows. It does not depend on their order, since a DELETE returns them in any. */
-final class SliceChecksum {
+final class SliceChecksum implements RowChecksum {
     private static final int INDEX_BITS = 22;
 
     /** Four times what a slice is planned with. So many hashes take 128 MiB. */
@@ -24,24 +25,18 @@ final class SliceChecksum {
     private int rows;
     private int expectedAgain;
 
-    /** For a statement that is repeated. It must begin with the rows so far, in their order. */
-    void rewind() {
+    @Override
+    public void rewind() {
         expectedAgain = rows;
     }
 
-    void requireAllAgain() throws InputException {
+    @Override
+    public void requireAllAgain() throws InputException {
         requireSame(expectedAgain == 0);
     }
 
-    private static void requireSame(boolean same) throws InputException {
-        if (!same) {
-            throw new InputException(
-                    Code.STORE_UNAVAILABLE, "a read of the table was cut off, and then began with other rows");
-        }
-    }
-
-    /** Returns whether the row is new. */
-    boolean add(RowRecord row) throws InputException {
+    @Override
+    public boolean add(RowRecord row) throws InputException {
         if (expectedAgain > 0) {
             int known = rows - expectedAgain--;
             row.hashColumns(digest);
@@ -66,7 +61,8 @@ final class SliceChecksum {
         return true;
     }
 
-    SliceSum finish(KeySlice slice) {
+    @Override
+    public SliceSum finish(KeySlice slice) {
         // Each entry is a hash's first bits and its row, so that one sort of numbers settles nearly all of the order.
         long[] order = new long[rows];
         Arrays.setAll(order, row -> ((Encoding.longAt(page(row), offset(row)) ^ Long.MIN_VALUE) & -MAX_ROWS) | row);

@@ -103,8 +103,7 @@ public final class DatabaseRunner {
     }
 
     private static Result count(Database database, DatabaseTask.CountTable task, Job job) throws InputException {
-        RowSelection selection =
-                RowSelection.of(database.inspect(task.database().table()), job, task.shard());
+        RowSelection selection = database.select(task.database().table(), job, task.shard());
         String origin = database.origin(selection.table());
         // A pooler may send each transaction of one connection to another server.
         database.at(origin);

@@ -19,6 +19,7 @@ import shardproof.api.Request;
 import shardproof.certificate.ComparedTable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.control.database.LeftRows;
 import shardproof.control.database.LicensedRows;
 import shardproof.control.database.Licenses;
 import shardproof.control.database.TableRead;
@@ -71,6 +72,7 @@ final class DatabaseStep {
         this.patience = patience;
         session = candidates.session;
         request = candidates.request;
+        requireNonNullElse(request.job(), session.job).checkRepeatingKeys();
         afterLoss = !LossStep.unproved(candidates.before.custody(), session.ledger.custodies())
                 .isEmpty();
     }
@@ -271,7 +273,10 @@ final class DatabaseStep {
         return read(shard, database, rule)
                 .thenCompose(found -> {
                     note(shard, found);
-                    return save(shard, database, judge(found, rule, licenses.reading()), found, last);
+                    ReleasedSlices slices = judge(found, rule, licenses.reading());
+                    return LeftRows.requireOthersCertified(
+                                    licenses, candidates.basis(shard).source(), readOf(shard, database, true), found)
+                            .thenCompose(done -> save(shard, database, slices, found, last));
                 })
                 .exceptionallyCompose(failure -> {
                     if (last == null || !isDropped(failure, database, last.table())) {

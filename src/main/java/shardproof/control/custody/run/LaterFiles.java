@@ -35,13 +35,18 @@ record LaterFiles(ScanStage sides) {
     record Rows(ShardComparison found, Digest later) {}
 
     CompletableFuture<CompareResult.Later> sum(ShardComparison found) {
+        return sumBeside(found, releasedPages(found));
+    }
+
+    /** The same for the files that none of the {@code covered} pages lists. */
+    CompletableFuture<CompareResult.Later> sumBeside(ShardComparison found, List<Page> covered) {
         ScanStage.Scans scans = found.source().scans();
-        if (pagesBeside(scans, releasesOf(found)).isEmpty()) {
+        if (pagesBeside(scans, covered).isEmpty()) {
             return completedFuture(
                     new CompareResult.Later(found.facts().comparison().source(), scans.index()));
         }
         Session session = sides.session();
-        return sum(tasksOf(found).stream()
+        return sum(tasksOf(found, covered).stream()
                 .map(task -> session.scans.watchSecondRead(found.shard(), session.run(task)))
                 .toList());
     }
@@ -77,7 +82,7 @@ record LaterFiles(ScanStage sides) {
     }
 
     private CompletableFuture<CompareResult.Later> list(Rows rows) {
-        List<CompareTask.SumLater> parts = tasksOf(rows.found());
+        List<CompareTask.SumLater> parts = tasksOf(rows.found(), releasedPages(rows.found()));
         long each = Math.ceilDiv(rows.later().count(), parts.size());
         return sum(parts.stream()
                 .map(part -> read(rows.found().shard(), new CompareTask.ListLater(part, each), part))
@@ -109,15 +114,14 @@ record LaterFiles(ScanStage sides) {
                 .thenApply(all -> all.stream().reduce(CompareResult.Later.NONE, CompareResult.Later::plus));
     }
 
-    private List<CompareTask.SumLater> tasksOf(ShardComparison found) {
-        List<Release> releases = releasesOf(found);
-        List<String> unread = releases.stream()
+    private List<CompareTask.SumLater> tasksOf(ShardComparison found, List<Page> covered) {
+        List<String> unread = releasesOf(found).stream()
                 .flatMap(release -> Rereading.unreadInFolders(release, sides.session().job).stream())
                 .distinct()
                 .toList();
         return found.source().scans().batches(sides.listing().bytes()).stream()
                 .map(batch ->
-                        new CompareTask.SumLater(found.shard(), batch.stored(), pagesBeside(batch, releases), unread))
+                        new CompareTask.SumLater(found.shard(), batch.stored(), pagesBeside(batch, covered), unread))
                 .toList();
     }
 
@@ -125,16 +129,21 @@ record LaterFiles(ScanStage sides) {
         return TopUpRule.covering(sides.listing().state().shard(found.shard()));
     }
 
-    /** The released pages that may list a file of the scans, which are in the order of their paths. */
-    private static List<Page> pagesBeside(ScanStage.Scans scans, List<Release> releases) {
+    private List<Page> releasedPages(ShardComparison found) {
+        return releasesOf(found).stream()
+                .flatMap(release -> release.source().pages().stream())
+                .toList();
+    }
+
+    /** The covered pages that may list a file of the scans, which are in the order of their paths. */
+    private static List<Page> pagesBeside(ScanStage.Scans scans, List<Page> covered) {
         List<Page> own = scans.pages();
         if (own.isEmpty()) {
             return List.of();
         }
         Span all = new Span(
                 "", 0, own.getFirst().span().first(), own.getLast().span().last());
-        return releases.stream()
-                .flatMap(release -> release.source().pages().stream())
+        return covered.stream()
                 .filter(page -> page.span().mayOverlap(all))
                 .distinct()
                 .toList();

@@ -36,6 +36,7 @@ import shardproof.rules.TopUp;
 import shardproof.rules.custody.AdviceRule;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.Provable;
+import shardproof.rules.custody.SecondCopyRule;
 import shardproof.rules.custody.TopUpRule;
 import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
@@ -131,7 +132,13 @@ final class TopUpStage {
                     }
                     return candidate(found.join())
                             .thenCompose(first -> first.fits() ? withoutErasedRows(first) : besideStoppedScript(first))
-                            .thenAccept(candidate -> candidates.put(shard, candidate))
+                            .thenAccept(candidate -> {
+                                if (session.job.keysRepeat()) {
+                                    compared.put(shard, completedFuture(byDigests(candidate)));
+                                } else {
+                                    candidates.put(shard, candidate);
+                                }
+                            })
                             .exceptionally(failure -> {
                                 compared.put(shard, CompletableFuture.failedFuture(failure));
                                 return null;
@@ -170,6 +177,18 @@ final class TopUpStage {
                     });
                 })
                 .thenApply(left -> left.stream().flatMap(Optional::stream).toList());
+    }
+
+    /** Where keys may repeat, no search of them has a say. The {@link SecondCopyStage} takes its place. */
+    private ShardComparison byDigests(Candidate candidate) {
+        ShardComparison found = candidate.found();
+        if (candidate.fits()) {
+            return stage.asTopUp(found, candidate.topUp(), candidate.later().keys());
+        }
+        RemainingSource remaining = found.facts().remaining();
+        String why = SecondCopyRule.whyNoTopUp(
+                found.facts().comparison().archive(), candidate.later().rows());
+        return remaining == null ? found : found.with(found.facts().with(remaining.noting(why)));
     }
 
     private CompletableFuture<Candidate> candidate(ShardComparison found) {

@@ -1,0 +1,84 @@
+# Tables without a unique key
+
+In a trial with three related tables, the attachments had equal rows on both sides, and every shard was MISMATCH with 67 duplicates. `unique: false` now
+compares how often each row occurs. The digests already did that, so the comparison was the small part. Most of the work was finding each place where
+custody had leant on a unique key without saying so.
+
+## The join
+
+A key is `missing` if its archive rows are a part of its source rows. That is a question about multisets, and one key may have billions of rows.
+
+| Option | Why it lost, or won |
+|---|---|
+| A count and a sum for each key | They show that a key differs, but cannot tell `missing` from `altered` when both sides have rows. |
+| Cut the join by the row's hash instead of the key's | Every task would then see every key, and their parts would meet in the leader. |
+| Read a large key's records once for each range of hashes | The work grows as the square of its rows. |
+| **Count each row's surplus in a table that spills by hash** (`RowSurplus`) | It is one pass, and both joins share it. Equal rows take one entry, and rows that cancel before a spill take none. |
+
+One key is still joined by one task, so a damaged key with billions of different rows is slow, and needs 20 bytes of that worker's disk for each.
+A VERIFIED needs no join. The shortcut that joins uneven keys without their content is off, since the content decides the kind.
+
+Column fingerprints were combined by XOR, under which a pair of equal rows vanished. They are now added and subtracted. With unequal counts every column
+differs, so such a key names none. Nor does a key whose rows have only exchanged values.
+
+A misplaced source row is never said to have an equal copy, since that copy may belong to an equal row in the right shard. An `altered` key may have extra
+rows, so it gets every advice that an `extra` one gets. `explain` is refused: it pairs a key's rows, and held all those of a table in memory.
+
+## The bound
+
+Step 5 of [the proof](the-bound.md) took a row that occurs once more on one side. If every row's surplus is a multiple of 2^k, the sum of their hashes modulo
+2^128 has lost k bits. But a bucket with n rows and equal counts has no surplus above n/2, so that adds N/2 to the 3.01 × N. For 2 trillion rows a side, the
+bound goes from 2^-84.5 to 2^-84.3, and no hash has to change.
+
+A difference table loses the same k bits of a 64-bit weight, and cannot name a key whose weight has over 24 trailing zeros. It only chooses what to read,
+and whole buckets are then joined. The join tells rows apart by 64 bits of their hashes, and counts them exactly.
+
+## Late rows in files
+
+With a unique key, a source row that is in the archive has been archived. Without one, it may be a late twin of a released row. Reading the rules for top-ups showed
+that each of these would pass:
+
+| Case | What went wrong |
+|---|---|
+| The late rows include twins of all released ones, and only the others are archived. | The sides are equal, so the source passed as a whole export. With one released row, that takes one twin. |
+| Some released files are left, and late twins make up for the others. | The same. |
+| A second top-up equals the first. | The archive less its rows is the first release, and any open obligation could be a base. |
+| An open erasure has listed the row. | The archive less the late twin is the remainder, and the erasure then takes the only copy. |
+| The job gets another name. | Its shards owe nothing. |
+
+Mending each path would have left the next one open. `SecondCopyRule` runs after all of them instead, and can only refuse: **the archive, less the rows of
+all source files that no open obligation covers, must be a record that stands in for every open obligation.** Files are known by path and version, so
+even the same bytes written again are late. Comparing counts would be simpler, but an open erasure can make an old base as large as the newest.
+
+Certificates and checks count like releases, since somebody may delete on them. So a new export after a `certificate` needs a `withdraw` first. A blank
+refuses too, and so does another job's release in the same archive and range.
+
+An erasure's list knew a row by its key and the selecting columns. With the tenant as the key, every later row of that tenant would have been an erased
+row that came back. It now takes all columns that are not redacted. Only exact twins are then confused, and they are refused.
+
+## Late rows in PostgreSQL
+
+A script is safe to run again because a slice that is empty or different stops it. But twins of all rows of a deleted slice have its checksum, and a
+small slice may have one row. A repeated release would have licensed them too.
+
+| Option | Why it lost, or won |
+|---|---|
+| `ctid` | `VACUUM FULL` changes it, and an emptied page gives it out again. |
+| Record the next transaction id at the release, and call younger rows late | Frozen rows keep their old ids, which fall among the young ones once the counter has wrapped. Sound releases of old tables could be refused. |
+| **Put `xmin` into each row's checksum** | It lasts through freezing and `VACUUM FULL`, as a test shows, and a twin has another. It is no part of the row hash. |
+
+A release now takes for leftovers only the slices whose checksum is that of the last release. If a late row has landed in one, `LeftRows` reads as many of
+its oldest rows as were licensed, and the checksum decides whether that guess was right. All other rows must be exactly those certified since. The price is
+that a rewrite of the table, or a restore from a dump, makes released rows late.
+
+A slice has all rows of its keys, so its checksum cannot sort their hashes: the reader stopped at four million, and `string_agg` stops at 1 GB. Such tables
+use exact sums of the four words of each row's SHA-256. Sums without a key are weaker than a sorted hash against a writer who can choose thousands of rows.
+That writer would have to delete certified rows to keep the count, and to know the ids of the transactions in advance.
+
+## What remains
+
+- A ledger that was restored from an older bundle can lack a top-up's release. Twins of that top-up then look like the top-up itself.
+- A late row that `erase --gone` has accepted is owed, so its own source cannot be released without a second copy.
+- If the table is the source, late rows in a released slice are refused. An export of them alone passes.
+- An audit cannot pick owed rows by their keys from a file that was compacted with late rows of the same keys. It fails until those are verified as a top-up.
+- Released rows that are exported and archived again pass as late ones, unless the table is compared. That doubles them, and loses none.

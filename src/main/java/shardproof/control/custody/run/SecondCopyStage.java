@@ -1,0 +1,73 @@
+package shardproof.control.custody.run;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Refusal;
+import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.TaskFailedException;
+import shardproof.control.scans.ScanStage;
+import shardproof.control.tasks.Session;
+import shardproof.control.verify.ShardComparison;
+import shardproof.ledger.JobState;
+import shardproof.manifest.Page;
+import shardproof.reconcile.Digest;
+import shardproof.rules.Judge;
+import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.SecondCopyRule;
+
+/** Gathers the facts for the {@link SecondCopyRule}, for the shards that are about to pass on a source that was read. */
+record SecondCopyStage(ScanStage sides) {
+    /** Replaces those of the comparisons, all of which have ended, that the rule refuses. */
+    CompletableFuture<?> apply(Map<Integer, CompletableFuture<ShardComparison>> compared, List<Integer> judged) {
+        if (!sides.session().job.keysRepeat()) {
+            return Futures.done();
+        }
+        return Futures.each(judged, shard -> {
+            CompletableFuture<ShardComparison> reviewed = requireNonNull(compared.get(shard))
+                    .thenCompose(found -> mayPass(found.facts()) ? review(found) : completedFuture(found));
+            compared.put(shard, reviewed);
+            return reviewed.handle((_, _) -> shard);
+        });
+    }
+
+    private static boolean mayPass(Judge.Facts facts) {
+        return facts.released() == null && facts.faults().isEmpty() && (!facts.differs() || facts.topUp() != null);
+    }
+
+    private CompletableFuture<ShardComparison> review(ShardComparison found) {
+        Session session = sides.session();
+        JobState job = sides.listing().state();
+        int shard = found.shard();
+        Digest archive = found.facts().comparison().archive();
+        var rule = new SecondCopyRule(job.custody(), job.terms(), job.context().hashKey());
+        if (archive.count() > 0) {
+            require(rule.unseenRelease(session.job, shard, session.ledger.custodies()));
+        }
+        List<Obligation> owed = rule.ofOtherFiles(shard, found.basis().source());
+        if (owed.isEmpty()) {
+            return completedFuture(found);
+        }
+        List<Page> covered = job.custody().open(shard).stream()
+                .flatMap(each -> Stream.ofNullable(each.basis()))
+                .flatMap(basis -> basis.source().pages().stream())
+                .toList();
+        boolean erasing = session.ledger.openErasures(job).selectors().stream()
+                .anyMatch(list -> list.concerns(session.job, shard));
+        return new LaterFiles(sides).sumBeside(found, covered).thenApply(late -> {
+            require(rule.refusal(owed, archive, late.rows(), erasing));
+            return found;
+        });
+    }
+
+    private static void require(@Nullable Refusal refusal) {
+        if (refusal != null) {
+            throw TaskFailedException.finding(refusal);
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package shardproof.rules.custody;
+
+import com.google.common.collect.Streams;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
+import shardproof.job.Job;
+import shardproof.job.Locations;
+import shardproof.reconcile.Digest;
+import shardproof.rules.Decision;
+import shardproof.rules.Release;
+import shardproof.rules.ShardState;
+import shardproof.rules.Terms;
+import shardproof.rules.TopUp;
+
+/**
+ * Under {@code unique: false}, a late row can equal one that the archive owes already, and then needs a second copy. No content
+ * tells it from the owed row exported again. So every row of a file that no obligation covers counts as late, and the archive must
+ * hold all of those beside all that is owed. This only ever refuses.
+ *
+ * @param terms those of the job, like {@code hashKey}
+ */
+public record SecondCopyRule(Custody custody, Terms terms, String hashKey) {
+    private static final String WHY =
+            "Under `unique: false`, a late row that equals an owed one needs a second copy in the archive";
+
+    /** The shard's obligations of which the source is not just the files. */
+    public List<Obligation> ofOtherFiles(int shard, Decision.Source source) {
+        return custody.open(shard).stream()
+                .filter(owed -> !Digest.EMPTY.equals(owed.digest()))
+                .filter(owed ->
+                        owed.basis() == null || !owed.basis().source().files().equals(source.files()))
+                .toList();
+    }
+
+    /**
+     * Why a shard may not pass although its archive is its source, or a top-up's parts; null if it may.
+     *
+     * @param late the rows of the source files that no open obligation covers
+     * @param erasing whether an open erasure has listed rows of the shard. Its list would pick their late copies too.
+     */
+    public @Nullable Refusal refusal(List<Obligation> owed, Digest archive, Digest late, boolean erasing) {
+        List<Obligation> lacking = owed.stream()
+                .filter(each -> custody.lineage(each).stream()
+                        .filter(record -> ProofRule.gives(record, terms, hashKey, archive.minus(late)))
+                        .noneMatch(new SurplusRule(custody)::admits))
+                .toList();
+        if (erasing && (late.count() > 0 || !lacking.isEmpty())) {
+            return new Refusal(
+                    Code.ERASURE_OPEN,
+                    "under `unique: false`, a shard takes no late rows while an erasure of its rows is open, since nothing tells"
+                            + " equal rows apart. Finish the erasure, and run audit");
+        }
+        if (lacking.isEmpty()) {
+            return null;
+        }
+        Obligation named =
+                lacking.stream().filter(SecondCopyRule::isRelease).findFirst().orElse(lacking.getFirst());
+        return new Refusal(
+                Code.UNACCOUNTED,
+                "the source has %s rows in new or changed files, and the archive's other %s rows are not those of %s. %s, so keep every row in it. If these rows are all late, add their copies. If you have exported the owed rows again, %s"
+                        .formatted(
+                                late.count(),
+                                archive.count() - late.count(),
+                                ObligationText.describe(named),
+                                WHY,
+                                isRelease(named)
+                                        ? "remove that export, and export only the late rows"
+                                        : "and nothing was deleted on the shard's certificates and checks, `withdraw` them"));
+    }
+
+    /** Why a shard whose sides differ is no top-up. */
+    public static String whyNoTopUp(Digest archive, Digest late) {
+        return "it is no top-up, since the archive's %s rows are not exactly the owed ones and the %s late ones. %s"
+                .formatted(archive.count(), late.count(), WHY);
+    }
+
+    /** Null unless the archive's rows may have been released already, in a way that the shard's own obligations do not show. */
+    public @Nullable Refusal unseenRelease(Job job, int shard, List<Custody> all) {
+        if (custody.blank(shard) != null) {
+            return new Refusal(
+                    Code.UNACCOUNTED,
+                    "the ledger was restored or recovered, and may have lost a release of this shard. " + WHY
+                            + ", so restore a bundle with that release, or `withdraw` the shard if there was none");
+        }
+        String folder = Locations.topFolder(job.archivePath());
+        return all.stream()
+                .filter(_ -> !custody.isReleased(shard))
+                .flatMap(other -> other.open().stream())
+                .filter(owed ->
+                        isRelease(owed) && !owed.job().equals(job.name()) && !Digest.EMPTY.equals(owed.digest()))
+                .filter(owed -> Locations.overlap(folder, owed.home().folder())
+                        // Rows that this job has brought here from their first archive are its own.
+                        && job.sources().stream().noneMatch(source -> holds(source, owed))
+                        && !Scopes.areDisjoint(job, shard, owed))
+                .findFirst()
+                .map(
+                        owed -> new Refusal(
+                                Code.UNACCOUNTED,
+                                "the archive may hold the rows of " + ObligationText.describe(owed) + ". " + WHY
+                                        + ", so verify late rows under that job, or give this one a range that leaves its rows out"))
+                .orElse(null);
+    }
+
+    /** The certified rows that no release has yet licensed in the shard's table. */
+    public static Digest unlicensedRows(ShardState shard, Decision.Source certified) {
+        Decision.Source licensed = Streams.findLast(shard.releases().stream()
+                        .filter(release -> !release.tables().isEmpty()))
+                .map(Release::source)
+                .orElse(null);
+        if (licensed == null) {
+            return certified.exportedRows();
+        }
+        // An erasure may have come between the licensed rows and a top-up's base.
+        TopUp topUp = certified.topUp();
+        return topUp != null && !topUp.equals(licensed.topUp())
+                ? topUp.later()
+                : certified.shardRows().minus(licensed.shardRows());
+    }
+
+    /**
+     * Null if and only if a table's rows may go.
+     *
+     * @param others the digest of its rows, without those that are known to be the very ones that a release has licensed
+     */
+    public static @Nullable Refusal tableRefusal(String table, Digest others, Digest unlicensed) {
+        return others.equals(unlicensed)
+                ? null
+                : new Refusal(
+                        Code.DATABASE_DIFFERS,
+                        "%s has %s rows beside the unchanged slices of its last release, and they are not the %s rows certified since. %s. So archive and export the late rows, and verify. Rows count as late once they are written again, even by an ALTER TABLE or a restore"
+                                .formatted(table, others.count(), unlicensed.count(), WHY));
+    }
+
+    private static boolean holds(Job.Source source, Obligation owed) {
+        return source.path() != null
+                && Locations.overlap(
+                        Locations.topFolder(source.path()),
+                        Locations.topFolder(owed.terms().archivePath()));
+    }
+
+    private static boolean isRelease(Obligation owed) {
+        return owed.kind() == Obligation.Kind.RELEASE;
+    }
+}
