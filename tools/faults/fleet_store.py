@@ -10,6 +10,7 @@ import struct
 import time
 import zlib
 from collections import Counter, defaultdict
+from functools import partial
 from pathlib import Path
 
 from bucket import Allowance
@@ -41,6 +42,12 @@ def key_id(node: str, age: int) -> str:
     return f"{node}@{age}"
 
 
+def _read(path: Path, at: int, end: int) -> bytes:
+    with path.open("rb") as file:
+        file.seek(at)
+        return file.read(end - at)
+
+
 class FleetStore:
     def __init__(self, host: str, table: Path, bytes_a_second: int, seed: int) -> None:
         self.buckets = {name: Objects() for name in (*INPUTS, WORK)}
@@ -48,7 +55,7 @@ class FleetStore:
         for bucket, files in json.loads((table / INDEX).read_text()).items():
             for key, (size, crc) in files.items():
                 checksum = base64.b64encode(crc.to_bytes(4)).decode()
-                read = (table / INPUTS[bucket] / key).read_bytes
+                read = partial(_read, table / INPUTS[bucket] / key)
                 self.buckets[bucket].add(key, Stored(size, f'"{crc:08x}{size:024x}-3"', read, checksum))
                 self.input_bytes += size
         self.dice = random.Random(seed)

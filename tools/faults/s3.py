@@ -43,7 +43,8 @@ class Request:
 class Stored:
     size: int
     etag: str
-    read: Callable[[], bytes]
+    # Takes the first offset, and the one after the last.
+    read: Callable[[int, int], bytes]
     # The base64 of its CRC-32, if it was uploaded with one.
     checksum: str | None = None
 
@@ -56,7 +57,7 @@ class Objects:
         self._keys: list[str] = []
 
     def put(self, path: str, content: bytes) -> None:
-        self.add(path, Stored(len(content), f'"{hashlib.md5(content).hexdigest()}"', lambda: content))
+        self.add(path, Stored(len(content), f'"{hashlib.md5(content).hexdigest()}"', lambda at, end: content[at:end]))
 
     def add(self, path: str, stored: Stored) -> None:
         is_new = path not in self._objects
@@ -157,8 +158,8 @@ def _download(stored: Stored, asked: dict[str, str]) -> Answer:
     if "range" not in asked:
         if stored.checksum and asked.get("x-amz-checksum-mode") == "ENABLED":
             headers |= {"x-amz-checksum-crc32": stored.checksum, "x-amz-checksum-type": "FULL_OBJECT"}
-        return Answer(200, headers, stored.read())
+        return Answer(200, headers, stored.read(0, stored.size))
     low, high = asked["range"].removeprefix("bytes=").split("-")
     first = int(low) if low else max(0, stored.size - int(high))
-    part = stored.read()[first : int(high) + 1 if low and high else None]
+    part = stored.read(first, int(high) + 1 if low and high else stored.size)
     return Answer(206, headers | {"Content-Range": f"bytes {first}-{first + len(part) - 1}/{stored.size}"}, part)

@@ -1,12 +1,14 @@
 """One machine of a scale run: its place among the others, and the programs that it keeps running."""
 
 import os
+import shutil
 import signal
 import socket
 import subprocess
 import sys
 import time
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from estate import PROFILE
@@ -18,6 +20,8 @@ CONTROL_OFFSET = 9
 ESTATE_OFFSET = 11
 PORTS_PER_MACHINE = 12
 TRUST_PASSWORD = "public"
+# What Kubernetes, and the spot machines of Google and Azure, allow between SIGTERM and SIGKILL.
+NOTICE_S = 30
 PROGRAMS = ("worker", "control", "router", "store", "estate")
 LOG_TASKS = "-Dorg.slf4j.simpleLogger.log.shardproof.worker.Worker=debug"
 
@@ -39,6 +43,8 @@ class Machine:
     first_port: int
     link_mb_per_second: float | None
     slots: int | None
+    # By program, the usage of the processes that have been replaced.
+    _replaced: dict[str, tuple[float, int]] = field(default_factory=dict)
 
     @property
     def everyone(self) -> list[str]:
@@ -153,6 +159,19 @@ class Machine:
         os.sched_setaffinity(0, cores)
         self._start_node("worker", self.secrets / "worker", ["--server", ",".join(self.servers)], LOG_TASKS)
 
+    def replace_worker(self, how: signal.Signals) -> None:
+        """The next one starts on an empty disk."""
+        used, deadline = self.usage("worker"), time.monotonic() + NOTICE_S
+        if pid := self._pid("worker"):
+            os.kill(pid, how)
+        while self._pid("worker") and time.monotonic() < deadline:
+            used = max(used, self.usage("worker"))
+            time.sleep(0.1)
+        self.stop("worker", signal.SIGKILL)
+        self._replaced["worker"] = used
+        shutil.rmtree(self.folder / "worker", ignore_errors=True)
+        self.start_worker()
+
     def stop(self, program: str, how: signal.Signals = signal.SIGTERM) -> None:
         if pid := self._pid(program):
             os.kill(pid, how)
@@ -160,9 +179,17 @@ class Machine:
             time.sleep(0.1)
 
     def usage(self, program: str) -> tuple[float, int]:
-        """CPU seconds and peak resident bytes since the program started, or zeros if it does not run."""
-        if not (pid := self._pid(program)):
-            return 0, 0
+        """CPU seconds and peak resident bytes of the program, if it runs, and of those that it has replaced."""
+        cpu_seconds, peak = self._replaced.get(program, (0, 0))
+        # It may end meanwhile.
+        with suppress(OSError, IndexError):
+            if pid := self._pid(program):
+                own_seconds, own_peak = self._usage_of(pid)
+                return cpu_seconds + own_seconds, max(peak, own_peak)
+        return cpu_seconds, peak
+
+    @staticmethod
+    def _usage_of(pid: int) -> tuple[float, int]:
         family = [str(pid), *Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
         ticks = [Path(f"/proc/{each}/stat").read_text().rpartition(")")[2].split()[11:13] for each in family]
         peak_kb = Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]

@@ -28,6 +28,7 @@ from estate import Estate
 from halfway import HalfwayFaults
 from machine import PROGRAMS, TOOLS, Machine, RunError, busy_share, core_ticks
 from observer import Observation, Observer, wrong_shards
+from spot import SpotLives
 from timeline import Timeline
 
 ROOT = TOOLS.parent.parent
@@ -62,6 +63,9 @@ def parse_arguments() -> argparse.Namespace:
     add("--active", type=int, metavar="N", help="use only N of the workers")
     add("--skip", type=int, default=0, metavar="N", help="leave out the first N workers")
     add("--swap-after", type=float, metavar="SECONDS", help="then kill half of the active workers, and start the rest")
+    add("--lives", type=float, metavar="SECONDS", help="kill and replace each worker after random lives of this mean")
+    add("--notice", action="store_true", help="end those lives with SIGTERM, 30 s before SIGKILL")
+    add("--seed", type=int, default=1, help="of those lives (default: 1)")
     add("--download", type=float, metavar="SECONDS", help="do not verify: download the set for at most this long")
     add("--generate-only", action="store_true", help="do not verify: only make the set")
     add("--stop", action="store_true", help="stop this machine's servers, and do nothing else")
@@ -82,6 +86,10 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("--faults and --release need --templates")
     if arguments.throttle and not arguments.faults:
         parser.error("--throttle needs --faults")
+    if arguments.notice and arguments.lives is None:
+        parser.error("--notice needs --lives")
+    if arguments.lives is not None and (arguments.lives <= 0 or arguments.faults or arguments.swap_after is not None):
+        parser.error("--lives must be positive, and goes with neither --faults nor --swap-after")
     if not arguments.make_secrets:
         if arguments.me not in everyone or not arguments.dir:
             parser.error("--dir is required, and --me with one of the hosts")
@@ -177,7 +185,7 @@ class Run:
         self.say(f"{len(shares)} workers downloaded {total / 1e9:.1f} GB in {longest:.1f} s")
         self.say(f"MB/s: {sum(rates):.0f} in all, {rates[0]:.0f} to {rates[-1]:.0f} a worker")
 
-    def verify(self, name: str, swap_after: float | None, faults: HalfwayFaults | None) -> None:
+    def verify(self, name: str, swap_after: float | None, faults: HalfwayFaults | None, spot: SpotLives | None) -> None:
         machine = self.machine
         observer = Observer(machine)
         if machine.me in machine.stores and name == self.meetings.run:
@@ -198,6 +206,8 @@ class Run:
         before = {program: machine.usage(program)[0] for program in PROGRAMS}
         ticks_before = core_ticks()
         observation = None
+        if spot:
+            spot.begin()
         if machine.conducts:
             job = machine.folder / f"{self.meetings.run}.yaml"
             job.write_text(self.job(name))
@@ -214,9 +224,10 @@ class Run:
         if faults:
             faults.join()
         self.meetings.meet("verified")
+        lives = spot.end() if spot else {}
         timeline.save(machine.folder / f"{self.meetings.run}.timeline.gz", observation and observation.summary())
 
-        figures: Figures = {"busy": busy_share(ticks_before, core_ticks())} | (faults.figures() if faults else {})
+        figures: Figures = {"busy": busy_share(ticks_before, core_ticks())} | lives | (faults.figures() if faults else {})
         if faults and "worker" in faults.last_usage:
             del figures["busy"]
         for program in PROGRAMS:
@@ -267,6 +278,8 @@ class Run:
         verified = sum(shard["verdict"] == "VERIFIED" for shard in status["shards"])
         offenders = sum(len(shard.get("offenders") or []) for shard in status["shards"])
         self.say(f"{len(self.active)} workers, {rows:,} source rows, {seconds:.1f} s")
+        if replaced := sum(usage.get("replaced", 0) for usage in usages.values()):
+            self.say(f"{replaced} workers were replaced")
         self.say(f"{verified} of {len(status['shards'])} shards VERIFIED, {offenders} offending keys")
         if clean := [sample.seconds for sample in samples if sample.verified == verified > 0]:
             self.say(f"clean shards had their verdicts after {clean[0]:.1f} s")
@@ -349,7 +362,9 @@ def main() -> None:
             run.download(given.download)
         elif not given.generate_only:
             faults = HalfwayFaults(machine, run.meetings, active, given.throttle) if given.faults else None
-            run.verify(given.resume or given.run, given.swap_after, faults)
+            is_spot = given.lives and machine.me in active
+            spot = SpotLives(machine, given.lives, given.notice, given.seed) if is_spot else None
+            run.verify(given.resume or given.run, given.swap_after, faults, spot)
             if given.release:
                 run.repair_and_release(given.resume or given.run)
     except RunError as error:

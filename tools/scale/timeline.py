@@ -58,10 +58,7 @@ class Timeline:
         ticks = Path("/proc/stat").read_text().split()[1:]
         sample = {name: int(tick) / os.sysconf("SC_CLK_TCK") for name, tick in zip(TICK_NAMES, ticks, strict=False)}
         for program in PROGRAMS:
-            try:
-                sample[program] = self._machine.usage(program)[0]
-            except (OSError, IndexError):
-                sample[program] = 0
+            sample[program] = self._machine.usage(program)[0]
         disks = [Path(disk, "stat").read_text().split() for disk in Path("/sys/block").glob("[svn]*")]
         sample["disk bytes"] = SECTOR_BYTES * sum(int(disk[2]) + int(disk[6]) for disk in disks)
         return sample | {"at": round(time.time(), 3)}
