@@ -94,7 +94,7 @@ def play_fleet(options: argparse.Namespace) -> int:
         return 0
     options.dir.mkdir(parents=True, exist_ok=True)
     old = options.old and fixed_build(options.old)
-    runs = fleet_runs.Runs(fixed_build(options.launcher), old, options.dir, options.clusters)
+    runs = fleet_runs.Runs(fixed_build(options.launcher), old, options.dir, options.clusters, options.light)
     return runs.play(options.scenarios, range(options.seed, options.seed + options.repeats), not options.alone)
 
 
@@ -171,6 +171,7 @@ def main() -> int:
     fleet.add_argument("--clusters", type=int, default=1, help="how many at once, each on two cores and 4 GB")
     fleet.add_argument("--seed", type=int, default=1, help="for the store's faults; each repeat adds one")
     fleet.add_argument("--repeats", type=int, default=1)
+    fleet.add_argument("--light", action="store_true", help="three workers and a third of the rows, for one core")
     fleet.add_argument("--alone", action="store_true", help="make no undisturbed run")
     fleet.set_defaults(do=play_fleet)
     commands.add_parser("check", parents=[recorded], help="check a record").set_defaults(

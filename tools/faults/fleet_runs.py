@@ -44,11 +44,14 @@ class Runs:
     # It keeps the tables and the undisturbed runs for later calls.
     folder: Path
     clusters: int
+    light: bool
 
     def play(self, patterns: list[str], seeds: range, compare: bool) -> int:
         if unknown := [word for word in patterns if not any(fnmatch(name, word) for name in SCENARIOS)]:
             sys.exit(f"no scenario is named {unknown[0]}")
         chosen = {name: each for word in patterns for name, each in SCENARIOS.items() if fnmatch(name, word)}
+        if self.light:
+            chosen = {name: _lightened(each) for name, each in chosen.items()}
         if not self.old and "rolling-upgrade" in chosen:
             del chosen["rolling-upgrade"]
             print("rolling-upgrade is left out, since it needs --old")
@@ -132,6 +135,10 @@ class Runs:
     def _undisturbed(self, scenario: Scenario) -> Outcome | None:
         outcomes = map(_read, self.folder.glob(f"run-{_shape(scenario)}.*/{OUTCOME}"))
         return next((each for each in outcomes if each.done), None)
+
+
+def _lightened(scenario: Scenario) -> Scenario:
+    return replace(scenario, workers=min(scenario.workers, 3), table=scenario.table.replace("small", "third"))
 
 
 def _shape(scenario: Scenario) -> str:

@@ -2,9 +2,14 @@ package shardproof.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +46,9 @@ import shardproof.reconcile.Verdict;
             "The obligations come from --state, --server or --bundle. JOB says where the archive lies now; with --bundle it may be left out. No job is changed."
         })
 final class AuditCommand extends Subcommand {
+    /** How long one of several audits may stand still before the next begins. */
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
     @Parameters(arity = "0..1", paramLabel = "JOB", description = "The job file.")
     private @Nullable Path jobFile;
 
@@ -115,11 +123,11 @@ final class AuditCommand extends Subcommand {
         }
         EvidenceFolder records = folder == null ? null : EvidenceFolder.create(folder);
         try (Connection service = where.open().until(timeout.deadline())) {
-            return auditKept(service, file, records).orElse(ExitCode.BAD_INPUT);
+            return conclude(service, start(service, file), records).orElse(ExitCode.BAD_INPUT);
         }
     }
 
-    /** One job's trouble keeps no other from its audit. */
+    /** One job's trouble keeps no other from its audit. An audit that stands still goes on unwatched, and has its turn again later. */
     private int auditAll() throws IOException, InterruptedException {
         if (jobFile != null || bundleOptions.file != null || bundleOptions.hasKey() || scope.given()) {
             throw new BadInputException("--all takes no job file, bundle or shards");
@@ -127,14 +135,26 @@ final class AuditCommand extends Subcommand {
         EvidenceFolder records = folder == null ? null : EvidenceFolder.create(folder);
         NavigableSet<Integer> exitCodes = new TreeSet<>();
         try (Connection service = where.open().until(timeout.deadline())) {
-            for (String name :
-                    new TreeSet<>(service.call(new Request.Overview()).jobs())) {
+            Deque<String> turns = new ArrayDeque<>(
+                    new TreeSet<>(service.call(new Request.Overview()).jobs()));
+            Map<String, AuditRun.Started> heldUp = new HashMap<>();
+            while (!turns.isEmpty()) {
+                String name = turns.removeFirst();
                 try {
-                    Reply.Kept kept = service.call(new Request.KeptJob(name));
-                    if (kept.owes()) {
-                        auditKept(service, new JobFile(kept.job(), null), records)
-                                .ifPresent(exitCodes::add);
+                    AuditRun.Started audit = heldUp.containsKey(name) ? heldUp.get(name) : startIfOwing(service, name);
+                    if (audit == null) {
+                        continue;
                     }
+                    Optional<String> obstacle =
+                            turns.isEmpty() ? Optional.empty() : audit.obstacle(service, PATIENCE, err());
+                    if (obstacle.isEmpty()) {
+                        conclude(service, audit, records).ifPresent(exitCodes::add);
+                        continue;
+                    }
+                    if (heldUp.put(name, audit) == null) {
+                        remark("The audit of the job " + name + " waits, so the others go first: " + obstacle.get());
+                    }
+                    turns.addLast(name);
                 } catch (BadInputException | UnavailableException e) {
                     remark("NOT AUDITED: the job " + name + ".");
                     exitCodes.add(Main.failed(e, err()));
@@ -147,20 +167,27 @@ final class AuditCommand extends Subcommand {
         return exitCodes.contains(ExitCode.FAILED) ? ExitCode.FAILED : exitCodes.last();
     }
 
+    private AuditRun.@Nullable Started startIfOwing(Connection service, String name) throws InterruptedException {
+        Reply.Kept kept = service.call(new Request.KeptJob(name));
+        return kept.owes() ? start(service, new JobFile(kept.job(), null)) : null;
+    }
+
+    private AuditRun.Started start(Connection service, JobFile file) throws InterruptedException {
+        return AuditRun.start(
+                service, new Request.Audit(file.job(), file.map(), chosen(file), false, Map.of(), first, reread));
+    }
+
     /** Returns no exit code if the job has turned out to owe nothing, as when the audit's run has verified its blanks. */
-    private OptionalInt auditKept(Connection service, JobFile file, @Nullable EvidenceFolder records)
+    private OptionalInt conclude(Connection service, AuditRun.Started started, @Nullable EvidenceFolder records)
             throws IOException, InterruptedException {
-        AuditRun audit = AuditRun.complete(
-                service,
-                new Request.Audit(file.job(), file.map(), chosen(file), false, Map.of(), first, reread),
-                err());
+        AuditRun audit = started.await(service, err());
         JobStatus.Audit ended = audit.ended().status().lastAudit();
         boolean anyRetired = audit.ended().status().shards().stream().anyMatch(shard -> shard.code() == Code.RETIRED);
         if (ended != null && ended.shardCount() == 0 && !anyRetired) {
-            remark("The job " + file.job().name() + " no longer owes any rows, so there was nothing to audit.");
+            remark("The job " + started.asked().name() + " no longer owes any rows, so there was nothing to audit.");
             return OptionalInt.empty();
         }
-        int exitCode = report(file.job(), audit);
+        int exitCode = report(started.asked(), audit);
         if (ended != null && ended.oldestRead() != null) {
             remark("All files were listed, and each with the job's rows has been read since " + ended.oldestRead()
                     + ".");

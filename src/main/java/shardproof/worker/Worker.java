@@ -92,6 +92,7 @@ public final class Worker implements AutoCloseable {
     private final Map<String, Contexts> taskContexts = new ConcurrentHashMap<>();
     private final Scanners scanners = new Scanners(HEAP_BYTES);
     private final ScanLimit scanLimit;
+    private final Stopwatch sincePoll = Stopwatch.createStarted();
     private volatile int capacity;
     private volatile boolean leaving;
     private volatile boolean leaderIsAway;
@@ -220,6 +221,7 @@ public final class Worker implements AutoCloseable {
         placeFreed.drainPermits();
         awaitPlace();
         findings.repeat();
+        sincePoll.reset().start();
         long askedAtNanos = System.nanoTime();
         Map<String, String> throttled = store.throttling();
         Reply.Assigned reply = api.call(new Request.Poll(
@@ -263,10 +265,9 @@ public final class Worker implements AutoCloseable {
         }
     }
 
-    /** Waits until there is room for a task, or a heartbeat is due. */
+    /** Waits until there is room for a task, or a heartbeat is due. The leader counts from when it got the last poll, which it may have held. */
     private void awaitPlace() throws InterruptedException {
-        Stopwatch waited = Stopwatch.createStarted();
-        while (freePlaces() == 0 && waited.elapsed().toMillis() < heartbeatMillis) {
+        while (freePlaces() == 0 && sincePoll.elapsed().toMillis() < heartbeatMillis) {
             var _ = placeFreed.tryAcquire(ScanLimit.SAMPLE_GAP.toMillis(), TimeUnit.MILLISECONDS);
             scanLimit.sample();
         }

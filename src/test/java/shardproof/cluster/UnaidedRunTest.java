@@ -7,6 +7,7 @@ import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import shardproof.api.Request;
 import shardproof.api.Role;
 import shardproof.cli.Result;
+import shardproof.common.Json;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
 import shardproof.store.server.Bucket;
@@ -127,6 +129,30 @@ class UnaidedRunTest {
         s3.handle(_ -> Answer.error(403, "InvalidAccessKeyId"));
 
         assertThat(verify("mistyped", "--json").get().expect(3).out()).contains("REFUSED", "the keys are not accepted");
+    }
+
+    @Test
+    void oneJobsOutageHoldsUpNoOtherJobsAudit() throws Exception {
+        s3.handle(BUCKET);
+        for (String name : List.of("audit-first", "audit-second")) {
+            verify(name, "--release").get().expect(0);
+        }
+        var secondIsRead = new CountDownLatch(1);
+        s3.handle(request -> {
+            if (request.bucket().equals("audit-second")) {
+                secondIsRead.countDown();
+            }
+            return secondIsRead.getCount() > 0 && request.bucket().equals("audit-first")
+                    ? Answer.error(503, "ServiceUnavailable")
+                    : BUCKET.answer(request);
+        });
+
+        Result audits = cluster.run("audit", "--all", "--json").expect(0);
+
+        assertThat(audits.err()).contains("The audit of the job audit-first waits");
+        assertThat(audits.out().lines())
+                .map(line -> Json.MAPPER.readTree(line).get("job").asString())
+                .containsExactly("audit-second", "audit-first");
     }
 
     private record Gate(CountDownLatch reached, CountDownLatch opened) {}

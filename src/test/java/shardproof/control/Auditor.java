@@ -50,7 +50,8 @@ record Auditor(Site site) implements Api {
     /** {@code share} is null for a plain audit. */
     JobStatus reread(@Nullable Double share) throws InterruptedException {
         var request = new Request.Audit(site.job(), jobFile().map(), null, false, Map.of(), null, share);
-        return AuditRun.complete(new Connection(this, () -> {}), request, NOWHERE)
+        var service = new Connection(this, () -> {});
+        return AuditRun.start(service, request).await(service, NOWHERE)
                 .ended()
                 .status();
     }

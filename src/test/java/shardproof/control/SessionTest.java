@@ -3,6 +3,7 @@ package shardproof.control;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,7 @@ import shardproof.ledger.TaskCommand;
 import shardproof.log.Log;
 import shardproof.manifest.Span;
 import shardproof.reconcile.Digest;
+import shardproof.store.StoreDownException;
 import shardproof.task.Chunk;
 import shardproof.task.JobContext;
 import shardproof.task.ListingResult;
@@ -264,6 +267,35 @@ class SessionTest extends OnSite {
         firstRun.cancel(false);
         tickAndRead();
         assertThat(secondRun).isCompleted();
+    }
+
+    @Test
+    void theLeadersOwnReadWaitsOutAnOutageOnlyWhileTheJobHasARun() {
+        var isDown = new AtomicBoolean(true);
+        Session.Access<String> access = () -> {
+            if (isDown.get()) {
+                throw new StoreDownException("the store is down");
+            }
+            return "content";
+        };
+        CompletableFuture<String> withoutRun = session.offLoop(access);
+        tickAndRead();
+        assertThat(TaskFailedException.of(withoutRun.exceptionNow())).isInstanceOf(Result.Refused.class);
+
+        var _ = scheduler.beginRun("notes");
+        CompletableFuture<String> read = session.offLoop(access);
+        CompletableFuture<String> denied = session.offLoop(() -> {
+            throw new IOException("access denied");
+        });
+        IntStream.range(0, 900 * Environment.TICKS_PER_SECOND).forEach(_ -> tickAndRead());
+        assertThat(denied).isCompletedExceptionally();
+        assertThat(read).isNotDone();
+        assertThat(scheduler.stall("notes")).contains("the store is down");
+        assertThat(scheduler.listingOutage("notes", 1)).as("what ends a gate").contains("the store is down");
+
+        isDown.set(false);
+        IntStream.rangeClosed(0, Environment.TICKS_PER_SECOND).forEach(_ -> tickAndRead());
+        assertThat(read).isCompletedWithValue("content");
     }
 
     private void tickAndRead() {

@@ -342,8 +342,8 @@ class SkippedFilesTest extends OnErasures {
     private JobStatus auditAfter(String first, int wave) throws IOException, InterruptedException {
         site.write("job.yaml", job(wave));
         var request = new Request.Audit(site.job(), null, null, false, Map.of(), first, null);
-        return AuditRun.complete(
-                        new Connection(new Auditor(site), () -> {}), request, new PrintWriter(Writer.nullWriter()))
+        var service = new Connection(new Auditor(site), () -> {});
+        return AuditRun.start(service, request).await(service, new PrintWriter(Writer.nullWriter()))
                 .ended()
                 .status();
     }

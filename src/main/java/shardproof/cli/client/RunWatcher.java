@@ -1,10 +1,13 @@
 package shardproof.cli.client;
 
+import com.google.common.base.Stopwatch;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.JobStatus;
 import shardproof.api.Request;
@@ -41,10 +44,25 @@ public final class RunWatcher {
         return new Ended(service.status(job, shards), end.notedRun() >= run);
     }
 
-    /** The run goes on while a cluster is out of reach, so only the deadline ends that wait. */
+    /** Watches until the run has ended, or has stood still for so long. In that case it returns the cause. */
+    public static Optional<String> obstacle(
+            Connection service, String job, long run, Duration patience, PrintWriter err) throws InterruptedException {
+        try (var display = new ProgressDisplay(err, Terminal.ERROR)) {
+            JobStatus last = follow(service, job, run, display, patience);
+            return Optional.ofNullable(last.finishedRun() >= run ? null : stallOf(last));
+        }
+    }
+
     static JobStatus follow(Connection service, String job, long run, ProgressDisplay display)
             throws InterruptedException {
+        return follow(service, job, run, display, ChronoUnit.FOREVER.getDuration());
+    }
+
+    /** The run goes on while a cluster is out of reach, so only the deadline ends that wait. */
+    private static JobStatus follow(Connection service, String job, long run, ProgressDisplay display, Duration patience)
+            throws InterruptedException {
         long startNanos = System.nanoTime();
+        Stopwatch stalled = Stopwatch.createUnstarted();
         JobStatus last = null;
         boolean wasAway = false;
         while (true) {
@@ -75,14 +93,23 @@ public final class RunWatcher {
             } else if (status.warnings() != null) {
                 display.warn(status.warnings());
             }
-            requireTime(
-                    service.deadline(),
-                    status.progress() == null ? null : status.progress().stalled());
+            requireTime(service.deadline(), stallOf(status));
+            if (stallOf(status) == null) {
+                stalled.reset();
+            } else if (!stalled.isRunning()) {
+                stalled.start();
+            } else if (stalled.elapsed().compareTo(patience) >= 0) {
+                return status;
+            }
             // Polling adds at most a two-hundredth to a run's time, and slows down as the run grows longer.
             long elapsedMillis =
                     Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
             Thread.sleep(Math.clamp(elapsedMillis / 200, SHORTEST_GAP_MILLIS, LONGEST_GAP_MILLIS));
         }
+    }
+
+    private static @Nullable String stallOf(JobStatus status) {
+        return status.progress() == null ? null : status.progress().stalled();
     }
 
     private static void requireTime(Instant deadline, @Nullable String obstacle) {

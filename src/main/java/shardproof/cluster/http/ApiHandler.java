@@ -88,6 +88,7 @@ final class ApiHandler {
     /** Apart, so that a work store that hangs holds up no status. */
     private final ReadLimiter storeReads = new ReadLimiter();
 
+    private final SharedAnswers statuses = new SharedAnswers(Duration.ofSeconds(1));
     private final ExportTurns exports = new ExportTurns();
     private final HeldExchanges heldExchanges;
     private final Bulkhead bulkhead = new Bulkhead();
@@ -190,7 +191,9 @@ final class ApiHandler {
                 exchange.replyHeaders().remove("Connection");
                 throw notLeader();
             }
-            if (caller.role() == Role.READER || Request.Read.class.isAssignableFrom(requestType)) {
+            if (requestType == Request.Status.class && answersHere(exchange)) {
+                answerStatus(exchange, caller);
+            } else if (caller.role() == Role.READER || Request.Read.class.isAssignableFrom(requestType)) {
                 (STORE_REQUESTS.contains(requestType) ? storeReads : reads)
                         .run(caller, () -> answer(exchange, requestType, caller));
             } else {
@@ -220,6 +223,27 @@ final class ApiHandler {
         return Objects.requireNonNullElse(exchange.header(Routes.EXCHANGE_HEADER), "");
     }
 
+    private boolean answersHere(ServerExchange exchange) {
+        return exchange.header(Routes.LEADER_ONLY_HEADER) != null || backend.service() != null;
+    }
+
+    /** Pages and waiting commands all poll this. A request with a job of its own is large, and so always keeps its permit. */
+    private void answerStatus(ServerExchange exchange, Token caller) throws IOException {
+        try (ReadLimiter.Permit permit = reads.acquire(caller);
+                RequestReader.Received received = reader.read(exchange, Request.Status.class, caller.role())) {
+            var request = (Request.Status) received.request();
+            if (request.job() != null) {
+                answer(exchange, request, caller);
+                return;
+            }
+            exchange.replyHeaders().remove("Connection");
+            require(caller, request.role());
+            stateEpoch(exchange, backend.epoch());
+            Bulkhead.Work<Content> own = () -> reply(exchange, request, caller, true);
+            send(exchange, HTTP_OK, statuses.get(List.of(caller.name(), request), permit, own));
+        }
+    }
+
     private void answer(ServerExchange exchange, Class<?> requestType, Token caller) throws IOException {
         try (RequestReader.Received received = reader.read(exchange, requestType, caller.role())) {
             answer(exchange, received.request(), caller);
@@ -231,7 +255,7 @@ final class ApiHandler {
         Request<?> request = name == null ? body : Request.Named.ifNeeded(() -> name, body);
         exchange.replyHeaders().remove("Connection");
         require(caller, request.role());
-        boolean here = exchange.header(Routes.LEADER_ONLY_HEADER) != null || backend.service() != null;
+        boolean here = answersHere(exchange);
         Optional<?> transferred = !here && body instanceof Request.Transfer<?> transfer
                 ? backend.transfer(transfer, caller)
                 : Optional.empty();

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import shardproof.cluster.access.Token;
 
 /**
@@ -26,15 +27,41 @@ final class ReadLimiter {
         void run() throws IOException;
     }
 
+    /** One read's place, which is free again once all reads that have it are over. */
+    static final class Permit implements AutoCloseable {
+        private final Semaphore permits;
+        private AtomicInteger holders = new AtomicInteger(1);
+
+        private Permit(Semaphore permits) {
+            this.permits = permits;
+        }
+
+        /** The other must be of the same credential, and still be open. */
+        void exchangeFor(Permit other) {
+            other.holders.incrementAndGet();
+            close();
+            holders = other.holders;
+        }
+
+        @Override
+        public void close() {
+            if (holders.decrementAndGet() == 0) {
+                permits.release();
+            }
+        }
+    }
+
     void run(Token caller, Read read) throws IOException {
+        try (Permit _ = acquire(caller)) {
+            read.run();
+        }
+    }
+
+    Permit acquire(Token caller) {
         Semaphore permits = byCredential.computeIfAbsent(caller.name(), _ -> new Semaphore(MAX_READS, true));
         if (!Uninterruptibles.tryAcquireUninterruptibly(permits, MAX_WAIT)) {
             throw new HttpFailure(HTTP_UNAVAILABLE, "the credential " + caller + " has too many reads under way");
         }
-        try {
-            read.run();
-        } finally {
-            permits.release();
-        }
+        return new Permit(permits);
     }
 }

@@ -3,6 +3,7 @@ package shardproof.control.schedule;
 import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
 import com.google.common.collect.Sets;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -27,6 +28,8 @@ import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.runtime.TaskFailures;
+import shardproof.store.ExpiredCredentialsException;
+import shardproof.store.StoreDownException;
 import shardproof.store.Stores;
 import shardproof.task.Assignment;
 import shardproof.task.ListingTask;
@@ -440,6 +443,20 @@ public final class Scheduler {
     /** Shows why nothing moves, although no task has stalled. */
     public void noteWait(String job, String cause) {
         stalls.show(job, cause, ticks);
+    }
+
+    /**
+     * Whether the leader is to repeat a request of its own that has failed so. While the job has a run, it waits out an
+     * outage as the run's tasks do, and a gate hears of that in the same way.
+     */
+    public boolean waitsOut(String job, IOException failure) {
+        boolean waits = runs.containsKey(job)
+                && (failure instanceof StoreDownException
+                        || (onCluster && failure instanceof ExpiredCredentialsException));
+        if (waits) {
+            stalls.noteLeaderCutOff(job, "the leader must wait: " + failure.getMessage(), ticks);
+        }
+        return waits;
     }
 
     /** The cause, if a listing of the job has found its store down within the last ticks. */

@@ -133,6 +133,12 @@ final class Stalls {
         }
     }
 
+    /** The leader has no other node to ask, so its own word makes an outage. */
+    void noteLeaderCutOff(String job, String cause, long now) {
+        show(job, cause, now);
+        outages.put(job, new Stall(cause, now));
+    }
+
     void show(String job, String cause, long now) {
         lastByJob.put(job, new Stall(cause, now));
         unmoved.add(job);

@@ -2,6 +2,8 @@ package shardproof.control.tasks;
 
 import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -216,14 +218,30 @@ public final class Session {
         return results.settle();
     }
 
-    /** Reaches a store, or computes, without holding up the loop. A failure to reach the store is a refusal. */
+    /**
+     * Reaches a store, or computes, without holding up the loop. While the job has a run, {@code access} is repeated until an
+     * outage is over. Any other failure to reach the store is a refusal.
+     */
     public <T> CompletableFuture<T> offLoop(Access<T> access) {
+        return tryOffLoop(access).exceptionallyCompose(failure -> {
+            if (!(Futures.cause(failure) instanceof UncheckedIOException unchecked)) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            IOException cause = Objects.requireNonNull(unchecked.getCause());
+            return !ended() && scheduler.waitsOut(job.name(), cause)
+                    ? alarms.after(Environment.TICKS_PER_SECOND).thenCompose(later -> offLoop(access))
+                    : CompletableFuture.failedFuture(new TaskFailedException(Result.Refused.of(
+                            new Refusal(Code.STORE_UNAVAILABLE, String.valueOf(cause.getMessage())))));
+        });
+    }
+
+    /** The same only once, for what a run can do without. It fails with an {@link UncheckedIOException}. */
+    public <T> CompletableFuture<T> tryOffLoop(Access<T> access) {
         Supplier<T> step = () -> {
             try {
                 return access.run();
             } catch (IOException e) {
-                throw new TaskFailedException(
-                        Result.Refused.of(new Refusal(Code.STORE_UNAVAILABLE, String.valueOf(e.getMessage()))));
+                throw new UncheckedIOException(e);
             }
         };
         return environment.onLoop(CompletableFuture.supplyAsync(step, environment.readers()));

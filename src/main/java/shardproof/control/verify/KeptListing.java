@@ -64,7 +64,7 @@ record KeptListing(Session session, long run) {
                 listing.observed(),
                 listing.tableSnapshot(),
                 made.ticks);
-        CompletableFuture<?> written = session.offLoop(() -> {
+        CompletableFuture<?> written = session.tryOffLoop(() -> {
             var bytes = new ByteArrayOutputStream();
             try (var zipped = new GZIPOutputStream(bytes)) {
                 Json.MAPPER.writeValue(zipped, stored);
@@ -80,7 +80,7 @@ record KeptListing(Session session, long run) {
         if (!session.resumes(run) || !appliesTo(state)) {
             return completedFuture(Optional.empty());
         }
-        return session.offLoop(() -> read(scratch(state), nameOf(state)))
+        return session.tryOffLoop(() -> read(scratch(state), nameOf(state)))
                 .exceptionally(_ -> Optional.empty())
                 .applyToEither(
                         session.alarms.after(PATIENCE_TICKS).thenApply(late -> Optional.<Stored>empty()),
