@@ -150,6 +150,7 @@ final class JobDriver {
                         .tick(
                                 detector.pass(),
                                 session.finishedTasks(),
+                                session.scheduler.openTasks(session.job.name()),
                                 session.scheduler.activity(session.job.name()),
                                 session.scheduler.stall(session.job.name()));
     }

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Fleet;
 import shardproof.api.JobStatus;
@@ -210,6 +211,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
                     null,
                     null);
         }
+        JobState runner = runnerOf(state);
         boolean sameJob = job.equals(state.job());
         int[] sizes = listSizes(state, shards);
         var limit =
@@ -227,11 +229,11 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
                 state.comparedAt(),
                 state.finishedRun(),
                 state.notedRun(),
-                state.runs().isEmpty() ? null : live.progress().get(job.name()),
+                runner == null ? null : live.progress().get(runner.job().name()),
                 state.note(),
                 state.doubt(),
                 state.restored() ? true : null,
-                warnings(state),
+                warnings(state, runner),
                 shards.isEmpty() ? List.of() : state.faults(),
                 shards.isEmpty() ? List.of() : state.strays().paths(),
                 state.strays().count(),
@@ -270,8 +272,24 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
         return asked;
     }
 
-    private @Nullable List<String> warnings(JobState state) {
-        List<String> warnings = new ArrayList<>(state.runs().isEmpty() ? List.of() : live.waits());
+    /** The job itself if it has a run, or else a copy of it that is auditing another archive. */
+    private @Nullable JobState runnerOf(JobState state) {
+        if (!state.runs().isEmpty()) {
+            return state;
+        }
+        return live.progress().keySet().stream()
+                .flatMap(name -> Stream.ofNullable(ledger.find(name)))
+                .filter(copy -> copy.temporary() && !state.temporary() && !copy.runs().isEmpty())
+                .filter(copy -> copy.context().hashKey().equals(state.context().hashKey()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private @Nullable List<String> warnings(JobState state, @Nullable JobState runner) {
+        List<String> warnings = new ArrayList<>(runner == null ? List.of() : live.waits());
+        if (runner != null && runner.temporary() && !state.temporary()) {
+            warnings.add("This run is an audit of " + runner.job().archivePath() + ", and changes no verdict.");
+        }
         if (state.unlisted() != null) {
             warnings.add("The last listing failed, so these verdicts may be out of date: " + state.unlisted());
         }
@@ -294,7 +312,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
         if (setAside.size() > MAX_WORKERS_NAMED) {
             warnings.add(setAside.size() - MAX_WORKERS_NAMED + " more workers are set aside.");
         }
-        if (!state.runs().isEmpty()) {
+        if (runner != null) {
             warnings.addAll(naming(
                     "Silent workers, whose tasks have gone to others: ",
                     live.fleet().silent()));

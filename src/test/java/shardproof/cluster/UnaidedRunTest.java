@@ -152,7 +152,35 @@ class UnaidedRunTest {
         assertThat(audits.err()).contains("The audit of the job audit-first waits");
         assertThat(audits.out().lines())
                 .map(line -> Json.MAPPER.readTree(line).get("job").asString())
+                .filteredOn(job -> job.startsWith("audit-"))
                 .containsExactly("audit-second", "audit-first");
+    }
+
+    @Test
+    void anAuditOfACopyShowsAsARunOfItsJob() throws Exception {
+        s3.handle(BUCKET);
+        verify("original", "--release").get().expect(0);
+        Path copy = Files.writeString(
+                root.resolve("copy.yaml"),
+                Files.readString(root.resolve("original.yaml")).replace("original/archive", "copy/archive"));
+        var gate = new Gate(new CountDownLatch(1), new CountDownLatch(1));
+        s3.handle(request -> {
+            if (request.bucket().equals("copy") && request.key().endsWith(".parquet")) {
+                gate.reached.countDown();
+                gate.opened.await();
+            }
+            return BUCKET.answer(request);
+        });
+        var audit = new FutureTask<>(() -> cluster.run("audit", copy));
+        Thread.startVirtualThread(audit);
+        gate.reached.await();
+
+        Result during = cluster.run("status", root.resolve("original.yaml"));
+        gate.opened.countDown();
+
+        audit.get().expect(0);
+        assertThat(during.out()).contains("A run is under way", "an audit of s3://copy/archive/");
+        assertThat(cluster.run("status", root.resolve("original.yaml")).out()).doesNotContain("under way");
     }
 
     private record Gate(CountDownLatch reached, CountDownLatch opened) {}

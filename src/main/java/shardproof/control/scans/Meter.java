@@ -14,6 +14,7 @@ import shardproof.task.ScanResult;
 /** Measures a round's scans. What an earlier run finished counts as done, but not toward the rate. */
 public final class Meter {
     private static final String LISTING = "listing";
+    private static final String LISTING_AGAIN = "listing again";
 
     private String phase = LISTING;
     private String shownPhase = "";
@@ -30,6 +31,12 @@ public final class Meter {
     private long timedRows;
     private long timedEffort;
     private long ticks;
+    private long phaseTicks;
+    private long tasksBeforePhase;
+    private long listingTicks;
+
+    /** Whether the listing that ends a round is yet to come. */
+    private boolean listsAgain = true;
 
     public void phase(String next) {
         phase = next;
@@ -51,13 +58,14 @@ public final class Meter {
     }
 
     public JobStatus.Progress tick(
-            @Nullable Listing pass, long tasks, WorkerActivity activity, @Nullable String stall) {
+            @Nullable Listing pass, long tasks, int openTasks, WorkerActivity activity, @Nullable String stall) {
         atStart = atStart != null ? atStart : activity.total();
         if (pass != null) {
             listedFiles = pass.files();
             listedBytes = pass.bytes();
         }
         if (totalFiles == 0 && (pass != null || phase.equals(LISTING))) {
+            listingTicks += stall == null ? 1 : 0;
             return new JobStatus.Progress(
                     LISTING,
                     0,
@@ -67,15 +75,16 @@ public final class Meter {
                     0,
                     0,
                     tasks,
-                    inPhase(LISTING, activity.total()),
+                    inPhase(LISTING, activity.total(), tasks),
                     null,
                     stall);
         }
         boolean scanning = files < totalFiles;
         ticks += scanning ? 1 : 0;
         double seconds = Math.max(1.0, (double) ticks) / TICKS_PER_SECOND;
-        String now = scanning ? JobStatus.Progress.SCANNING : pass != null ? "listing again" : phase;
-        Activity ofPhase = inPhase(now, activity.total());
+        String now = scanning ? JobStatus.Progress.SCANNING : pass != null ? LISTING_AGAIN : phase;
+        Activity ofPhase = inPhase(now, activity.total(), tasks);
+        listsAgain = scanning || (listsAgain && pass == null);
         // A large job's scans each take minutes, so the files and rows of unfinished ones count too.
         shownFiles = scanning ? Math.min(totalFiles - 1, Math.max(shownFiles, files + activity.filesBegun())) : files;
         long shownRows =
@@ -90,16 +99,27 @@ public final class Meter {
                     (double) (shownRows - rows) * effortPerRow,
                     unfinished * Math.min(1, (double) activity.filesBegun() / (double) (totalFiles - files)));
             secondsLeft = Math.round((unfinished - begun) * seconds / ((double) timedEffort + begun));
+        } else if (now.equals(LISTING_AGAIN) && phaseTicks < listingTicks) {
+            secondsLeft = Math.ceilDiv(listingTicks - phaseTicks, TICKS_PER_SECOND);
+        } else if (!scanning && openTasks > 0 && tasks > tasksBeforePhase) {
+            // These phases plan their tasks a step at a time, so this is a lower bound.
+            secondsLeft = Math.ceilDiv(openTasks * phaseTicks, (tasks - tasksBeforePhase) * TICKS_PER_SECOND);
+        }
+        if (secondsLeft != null && listsAgain) {
+            secondsLeft += listingTicks / TICKS_PER_SECOND;
         }
         return new JobStatus.Progress(
                 now, shownFiles, totalFiles, bytes, totalBytes, shownRows, rate, tasks, ofPhase, secondsLeft, stall);
     }
 
-    private Activity inPhase(String now, Activity total) {
+    private Activity inPhase(String now, Activity total, long tasks) {
         if (!now.equals(shownPhase)) {
             shownPhase = now;
             beforePhase = total;
+            tasksBeforePhase = tasks;
+            phaseTicks = 0;
         }
+        phaseTicks++;
         return total.since(beforePhase);
     }
 

@@ -80,8 +80,8 @@ final class Dispatcher {
         return queue.remove(task) || unsent.remove(task) || servers.adopt(task);
     }
 
-    boolean hasOpen(String job) {
-        return queue.hasOpen(job);
+    int countOpen(String job) {
+        return queue.countOpen(job);
     }
 
     /** Those of a paused run are left out, since more workers would not help it. */

@@ -48,10 +48,6 @@ final class FairQueue {
         return waited;
     }
 
-    boolean hasOpen(String job) {
-        return open.contains(job);
-    }
-
     int countOpen(String job) {
         return open.count(job);
     }

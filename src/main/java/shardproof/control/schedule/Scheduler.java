@@ -219,7 +219,11 @@ public final class Scheduler {
     }
 
     public boolean hasTasks(String job) {
-        return dispatcher.hasOpen(job);
+        return openTasks(job) > 0;
+    }
+
+    public int openTasks(String job) {
+        return dispatcher.countOpen(job);
     }
 
     public void cancel(String job) {

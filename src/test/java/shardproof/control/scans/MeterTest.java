@@ -5,6 +5,7 @@ import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import shardproof.api.Activity;
 import shardproof.api.JobStatus;
@@ -37,6 +38,34 @@ class MeterTest {
         assertThat(tick(20_000, 0).secondsLeft()).isEqualTo(90);
     }
 
+    @Test
+    void theTimeLeftCoversThePhasesAfterTheScans() {
+        var listing = new Listed(1, 1);
+        assertThat(secondsLeftAfter(30, listing, 0, 1)).isNull();
+        var _ = meter.count(
+                CHUNK,
+                CompletableFuture.completedFuture(
+                        new ScanResult.Scanned(CHUNK, Digest.EMPTY, 1, 1, "page", new Ref("summary", 4), List.of())));
+
+        meter.phase("comparing");
+        assertThat(secondsLeftAfter(10, null, 0, 50)).isNull();
+        assertThat(secondsLeftAfter(10, null, 10, 40)).isEqualTo(80 + 30);
+        assertThat(secondsLeftAfter(5, listing, 50, 1)).isEqualTo(25);
+        meter.phase("tidying");
+        secondsLeftAfter(1, null, 51, 2);
+        assertThat(secondsLeftAfter(1, null, 52, 1)).isEqualTo(2);
+    }
+
+    private record Listed(long files, long bytes) implements Meter.Listing {}
+
+    private @Nullable Long secondsLeftAfter(int seconds, @Nullable Listed pass, long finished, int open) {
+        Long left = null;
+        for (int tick = 0; tick < seconds * TICKS_PER_SECOND; tick++) {
+            left = meter.tick(pass, finished, open, WorkerActivity.NONE, null).secondsLeft();
+        }
+        return left;
+    }
+
     private void finishOneOfTenScans() {
         CompletableFuture<ScanResult.ScanOutcome> first = new CompletableFuture<>();
         var _ = meter.count(CHUNK, first);
@@ -51,6 +80,6 @@ class MeterTest {
     }
 
     private JobStatus.Progress tick(long readRows, long filesBegun) {
-        return meter.tick(null, 0, new WorkerActivity(new Activity(0, readRows, 0), filesBegun), null);
+        return meter.tick(null, 0, 0, new WorkerActivity(new Activity(0, readRows, 0), filesBegun), null);
     }
 }
