@@ -1,5 +1,6 @@
 package shardproof.cluster.http;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * growing queue. A read joins only an answer that has not been begun, which therefore is as current as its own would be.
  */
 final class SharedAnswers {
+    /** Each answer has the followers confirm the leader, which costs more than the view. So a busy node lets reads gather. */
+    private static final Duration GATHERING = Duration.ofMillis(20);
+
     private final Duration longestWait;
     private final Map<Object, Turn> latest = new HashMap<>();
 
@@ -68,6 +72,7 @@ final class SharedAnswers {
 
     private void begin(Turn turn) {
         if (turn.before != null) {
+            Uninterruptibles.sleepUninterruptibly(GATHERING);
             turn.before
                     .answer
                     .handle((_, _) -> true)
