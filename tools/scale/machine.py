@@ -70,7 +70,10 @@ class Machine:
 
     @property
     def router(self) -> str:
-        return f"http://127.0.0.1:{self.port(self.me) + ROUTER_OFFSET}"
+        return self.router_url(self.me)
+
+    def router_url(self, host: str) -> str:
+        return f"http://127.0.0.1:{self.port(host) + ROUTER_OFFSET}"
 
     def estate_url(self, host: str) -> str:
         return f"https://127.0.0.1:{self.port(host) + ESTATE_OFFSET}"

@@ -258,12 +258,15 @@ class Run:
             self.say(line)
 
     def job(self, name: str) -> str:
+        hosts = dict.fromkeys(self.machine.controls + self.machine.workers)
         if self.estate:
-            hosts = dict.fromkeys(self.machine.controls + self.machine.workers)
             return self.estate.job(name, [self.machine.estate_url(host) for host in hosts], len(self.active))
         text = until("job.yaml", lambda: self.bucket.get(f"{self.data_set}/job.yaml"), 60)
         counts = until("counts.csv", lambda: self.bucket.get(f"{self.data_set}/counts.csv"), 60)
         (self.machine.folder / "counts.csv").write_text(counts)
+        # Each machine reaches the store through its own router. A worker at an unlisted one would be set aside.
+        places = json.dumps([self.machine.router_url(host) for host in hosts])
+        text = re.sub("(?m)^(source|archive):$", rf"\1:\n  at: {places}", text)
         return re.sub("(?m)^name:.*", f"name: {name}", text)
 
     def expected(self) -> Any:

@@ -40,6 +40,7 @@ class ScaleRunTest {
         String options = "--run tiny --rows 20000 --workspaces 1500 --shards 4 -- --narrow";
         assertThat(runOnBoth(options))
                 .contains("2 workers", "2 of 4 shards VERIFIED", "exactly the generator's answer");
+        assertThat(folder.resolve(FIRST + "/tiny.log")).content().doesNotContain("set aside");
 
         Result report = Result.of(Result.process(
                 CHECKOUT,
