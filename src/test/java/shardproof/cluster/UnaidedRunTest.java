@@ -13,6 +13,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import javax.net.ServerSocketFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -135,7 +136,7 @@ class UnaidedRunTest {
     void oneJobsOutageHoldsUpNoOtherJobsAudit() throws Exception {
         s3.handle(BUCKET);
         for (String name : List.of("audit-first", "audit-second")) {
-            verify(name, "--release").get().expect(0);
+            verify(name, "--release", "--shards=0").get().expect(0);
         }
         var secondIsRead = new CountDownLatch(1);
         s3.handle(request -> {
@@ -159,7 +160,7 @@ class UnaidedRunTest {
     @Test
     void anAuditOfACopyShowsAsARunOfItsJob() throws Exception {
         s3.handle(BUCKET);
-        verify("original", "--release").get().expect(0);
+        verify("original", "--release", "--shards=0").get().expect(0);
         Path copy = Files.writeString(
                 root.resolve("copy.yaml"),
                 Files.readString(root.resolve("original.yaml")).replace("original/archive", "copy/archive"));
@@ -215,7 +216,7 @@ class UnaidedRunTest {
     }
 
     /** Each job has a bucket of its own, with the same objects. */
-    private static Future<Result> verify(String name, String option) throws IOException {
+    private static Future<Result> verify(String name, String... options) throws IOException {
         Path file = root.resolve(name + ".yaml");
         if (!Files.exists(file)) {
             Files.writeString(file, """
@@ -227,7 +228,7 @@ class UnaidedRunTest {
                     archive: {path: 's3://%1$s/archive/', assume: [separate-copy, visible-expiry]}
                     """.formatted(name, FILES));
         }
-        var command = new FutureTask<>(() -> cluster.run("verify", file, option));
+        var command = new FutureTask<>(() -> cluster.run(Stream.concat(Stream.of("verify", file), Stream.of(options)).toArray()));
         Thread.startVirtualThread(command);
         return command;
     }
