@@ -227,7 +227,9 @@ class Run:
         lives = spot.end() if spot else {}
         timeline.save(machine.folder / f"{self.meetings.run}.timeline.gz", observation and observation.summary())
 
-        figures: Figures = {"busy": busy_share(ticks_before, core_ticks())} | lives | (faults.figures() if faults else {})
+        figures: Figures = (
+            {"busy": busy_share(ticks_before, core_ticks())} | lives | (faults.figures() if faults else {})
+        )
         if faults and "worker" in faults.last_usage:
             del figures["busy"]
         for program in PROGRAMS:

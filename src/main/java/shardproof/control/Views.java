@@ -279,7 +279,8 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
         }
         return live.progress().keySet().stream()
                 .flatMap(name -> Stream.ofNullable(ledger.find(name)))
-                .filter(copy -> copy.temporary() && !state.temporary() && !copy.runs().isEmpty())
+                .filter(copy ->
+                        copy.temporary() && !state.temporary() && !copy.runs().isEmpty())
                 .filter(copy -> copy.context().hashKey().equals(state.context().hashKey()))
                 .findFirst()
                 .orElse(null);

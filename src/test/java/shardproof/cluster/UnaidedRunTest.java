@@ -224,11 +224,12 @@ class UnaidedRunTest {
                     columns: {id: int}
                     key: [id]
                     shards: {count: 1, column: id, rule: modulo}
-                    source: {path: 's3://%1$s/source/shard={shard}/', rows: %2$d, assume: complete-listing}
-                    archive: {path: 's3://%1$s/archive/', assume: [separate-copy, visible-expiry]}
+                    source: {path: 's3://%1$s/source/shard={shard}/', rows: %2$d, assume: [complete-listing, one-store]}
+                    archive: {path: 's3://%1$s/archive/', assume: [separate-copy, visible-expiry, one-store]}
                     """.formatted(name, FILES));
         }
-        var command = new FutureTask<>(() -> cluster.run(Stream.concat(Stream.of("verify", file), Stream.of(options)).toArray()));
+        var command = new FutureTask<>(() -> cluster.run(
+                Stream.concat(Stream.of("verify", file), Stream.of(options)).toArray()));
         Thread.startVirtualThread(command);
         return command;
     }

@@ -51,9 +51,7 @@ record Auditor(Site site) implements Api {
     JobStatus reread(@Nullable Double share) throws InterruptedException {
         var request = new Request.Audit(site.job(), jobFile().map(), null, false, Map.of(), null, share);
         var service = new Connection(this, () -> {});
-        return AuditRun.start(service, request).await(service, NOWHERE)
-                .ended()
-                .status();
+        return AuditRun.start(service, request).await(service, NOWHERE).ended().status();
     }
 
     Path bundle() throws IOException {

@@ -343,7 +343,8 @@ class SkippedFilesTest extends OnErasures {
         site.write("job.yaml", job(wave));
         var request = new Request.Audit(site.job(), null, null, false, Map.of(), first, null);
         var service = new Connection(new Auditor(site), () -> {});
-        return AuditRun.start(service, request).await(service, new PrintWriter(Writer.nullWriter()))
+        return AuditRun.start(service, request)
+                .await(service, new PrintWriter(Writer.nullWriter()))
                 .ended()
                 .status();
     }

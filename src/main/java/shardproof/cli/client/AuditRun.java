@@ -30,7 +30,8 @@ public record AuditRun(Job job, boolean recorded, RunWatcher.Ended ended) {
     public static AuditRun complete(
             Connection service, JobFile file, @Nullable List<Integer> shards, boolean detached, PrintWriter err)
             throws InterruptedException {
-        return start(service, new Request.Audit(file.job(), file.map(), shards, detached)).await(service, err);
+        return start(service, new Request.Audit(file.job(), file.map(), shards, detached))
+                .await(service, err);
     }
 
     public static Started start(Connection service, Request.Audit request) throws InterruptedException {

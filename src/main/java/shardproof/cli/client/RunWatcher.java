@@ -59,7 +59,8 @@ public final class RunWatcher {
     }
 
     /** The run goes on while a cluster is out of reach, so only the deadline ends that wait. */
-    private static JobStatus follow(Connection service, String job, long run, ProgressDisplay display, Duration patience)
+    private static JobStatus follow(
+            Connection service, String job, long run, ProgressDisplay display, Duration patience)
             throws InterruptedException {
         long startNanos = System.nanoTime();
         Stopwatch stalled = Stopwatch.createUnstarted();

@@ -3,7 +3,6 @@ package shardproof.control.tasks;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Objects;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

@@ -65,14 +65,14 @@ class SharedAnswersTest {
     void noAnswerIsOlderThanItsRead() {
         var version = new AtomicInteger();
         List<Future<Content>> readers = Stream.<Future<Content>>generate(() -> start(new FutureTask<>(() -> {
-                            for (int read = 0; read < 100; read++) {
-                                int written = version.incrementAndGet();
-                                Content answer = read("a", () -> Content.json(version.get()));
-                                assertThat(Integer.parseInt(new String(answer.bytes(), UTF_8).strip()))
-                                        .isGreaterThanOrEqualTo(written);
-                            }
-                            return Content.json("done");
-                        })))
+                    for (int read = 0; read < 100; read++) {
+                        int written = version.incrementAndGet();
+                        Content answer = read("a", () -> Content.json(version.get()));
+                        assertThat(Integer.parseInt(new String(answer.bytes(), UTF_8).strip()))
+                                .isGreaterThanOrEqualTo(written);
+                    }
+                    return Content.json("done");
+                })))
                 .limit(20)
                 .toList();
 
