@@ -1,5 +1,7 @@
 package shardproof.evidence;
 
+import shardproof.common.Parallel;
+import com.google.common.collect.Lists;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Verify;
 import java.io.IOException;
@@ -25,7 +27,10 @@ public final class ServiceEvidence implements Manifest.Nodes {
     /** The most objects to ask for at once. */
     public static final int BATCH = 256;
 
-    private final Api api;
+    /** A control node reads so many side by side. */
+private static final int PAGES_A_REQUEST = 16;
+
+private final Api api;
     private final Supplier<String> publicKey;
 
     /** What was {@code found} of the first {@code count} objects of a list. */
@@ -74,20 +79,23 @@ public final class ServiceEvidence implements Manifest.Nodes {
         }
     }
 
-    /** The data files that a release lets go: not markers that were only passed over. */
-    public List<FileEntry> deletableFiles(Reply.Outcome release) throws IOException {
-        return deletableFiles(release, Map.of());
+    /** The data files that a release lets go, and not markers that were only passed over. The {@code known} pages are from {@link #readSome}. */
+    public List<FileEntry> deletableFiles(Reply.Outcome release, Map<String, byte[]> known) throws IOException {
+        List<String> pages = Objects.requireNonNull(release.deletable(), "a release names its pages");
+        return Parallel.map(Lists.partition(pages, PAGES_A_REQUEST), Manifest.READS_AT_ONCE, some -> filesOn(some, known))
+                .stream().flatMap(List::stream).toList();
     }
 
-    /** The same for a caller that has some of the pages already. */
-    public List<FileEntry> deletableFiles(Reply.Outcome release, Map<String, byte[]> known) throws IOException {
+    /** A page that a transfer lacks is asked for by itself, which tells the leader of its loss. */
+    private List<FileEntry> filesOn(List<String> pages, Map<String, byte[]> known) throws IOException {
+        Map<String, byte[]> fetched = readSome(pages.stream().filter(page -> !known.containsKey(page)).toList()).found();
         List<FileEntry> files = new ArrayList<>();
-        Manifest.Nodes pages = name -> Objects.requireNonNullElseGet(known.get(name), () -> read(name));
-        Manifest.forEachFile(Objects.requireNonNull(release.deletable(), "a release names its pages"), pages, entry -> {
-            if (entry.sha256() != null) {
-                files.add(entry);
-            }
-        });
+        for (String name : pages) {
+            byte[] page = known.getOrDefault(name, fetched.get(name));
+            FileEntry.parsePage(page != null ? page : readChecked(name)).stream()
+                    .filter(entry -> entry.sha256() != null)
+                    .forEach(files::add);
+        }
         return files;
     }
 

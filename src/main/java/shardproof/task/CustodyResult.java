@@ -27,9 +27,13 @@ public sealed interface CustodyResult extends Result {
     @JsonTypeName("matched")
     record Matched(List<String> arrivals, Digest strangers, long compared) implements CustodyResult {}
 
-    /** The first few files that were recognized, and whether every file that was looked for has been. */
+    /** The first few files that were recognized, and whether every file that was looked for has been. A {@link CustodyTask.Remains} also tells the shards that lack none. */
     @JsonTypeName("recognized")
-    record Recognized(List<String> paths, boolean all) implements CustodyResult {}
+    record Recognized(List<String> paths, boolean all, Set<Integer> wholeShards) implements CustodyResult {
+        public Recognized(List<String> paths, boolean all) {
+            this(paths, all, Set.of());
+        }
+    }
 
     /** Ranges that tile a folder. */
     @JsonTypeName("cuts")

@@ -232,7 +232,8 @@ record Answers(
                 new CustodyResult.Cuts(PageCuts.of(pagesOf(task.nodes()), task.least()).entrySet().stream()
                         .map(cut -> new CustodyResult.Cut(cut.getKey(), cut.getValue()))
                         .toList());
-            case CustodyTask.Remains task -> new CustodyResult.Recognized(List.of(), task.archive() != null);
+            case CustodyTask.Remains task when task.archive() != null -> new CustodyResult.Recognized(List.of(), true, task.shardsByNode().values().stream().flatMap(List::stream).collect(Collectors.toSet()));
+case CustodyTask.Remains _ -> new CustodyResult.Recognized(List.of(), false);
             case CustodyTask.Recognize _,
                     CustodyTask.Renamed _,
                     CustodyTask.Unexplained _,

@@ -36,15 +36,25 @@ public record FileList(PrintWriter out, boolean nulEnded) {
         return Optional.empty();
     }
 
-    /** Writes each name by itself, and stops at the first write that fails. */
+    /** Writes whole names, as many at a time as a pipe takes in one piece, and stops at the first write that fails. */
     public void print(List<String> names) {
+        StringBuilder piece = new StringBuilder();
+        int room = 0;
         for (String name : names) {
-            // checkError also flushes, which makes the name before this one a write of its own.
-            if (out.checkError()) {
-                return;
+            String line = Terminal.output(name) + (nulEnded ? '\0' : '\n');
+            int bytes = Utf8.encodedLength(line);
+            if (bytes > room) {
+                out.append(piece);
+                piece.setLength(0);
+                room = PIPE_BUF;
+                // checkError also flushes, which makes the piece a write of its own.
+                if (out.checkError()) {
+                    return;
+                }
             }
-            out.print(Terminal.output(name) + (nulEnded ? '\0' : '\n'));
+            piece.append(line);
+            room -= bytes;
         }
-        out.flush();
+        out.append(piece).flush();
     }
 }

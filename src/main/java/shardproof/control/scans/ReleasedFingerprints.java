@@ -38,18 +38,18 @@ public record ReleasedFingerprints(Session session, int shard, Decision.Source s
     /** A part is one task and one entry, of 550 KB at most. */
     private static final int PAGES_PER_PART = 16;
 
-    /** The parts under way for a whole job, though each shard may have one. */
+    /** The parts under way for all shards that are released together, though each may have one. */
     private static final int PARTS_AT_ONCE = 64;
 
     public boolean complete() {
         return parts().stream().allMatch(pages -> kept(pages) != null);
     }
 
-    /** Commits the parts that the ledger lacks, which takes their pages of the manifest. */
-    CompletableFuture<Void> fingerprintFiles() {
+    /** Commits the parts that the ledger lacks, which takes their pages of the manifest. So many {@code shards} do this at once. */
+CompletableFuture<Void> fingerprintFiles(int shards) {
         List<List<Page>> missing =
                 parts().stream().filter(pages -> kept(pages) == null).toList();
-        int atOnce = Math.max(1, PARTS_AT_ONCE / session.job.shardCount());
+        int atOnce = Math.max(1, PARTS_AT_ONCE / shards);
         return Futures.inTurn(
                 Lists.partition(missing, atOnce),
                 some -> Futures.each(some, this::fingerprintFiles).thenRun(() -> {}));

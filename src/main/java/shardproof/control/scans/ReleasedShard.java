@@ -79,19 +79,19 @@ public final class ReleasedShard {
         return release == null ? null : new ReleasedShard(session, listing, shard, release.basis());
     }
 
-    /** Commits what must be in the ledger before {@code source} is released. */
-    public static CompletableFuture<Void> prepare(Session session, int shard, Decision.Source source) {
+    /** Commits what must be in the ledger before {@code source} is released, as one of so many {@code shards}. */
+public static CompletableFuture<Void> prepare(Session session, int shard, Decision.Source source, int shards) {
         // A source that is released already needs nothing more: its fingerprints may have gone with its files.
         return session.state().shard(shard).hasReleased(source)
                 ? Futures.done()
-                : new ReleasedFingerprints(session, shard, source).fingerprintFiles();
+                : new ReleasedFingerprints(session, shard, source).fingerprintFiles(shards);
     }
 
     /** Gives fingerprints to a release that was imported, or stored without them, if its manifest still allows that. */
     public CompletableFuture<Void> catchUp() {
         return !listing.sourcesListed() || Long.valueOf(0).equals(state.dataFiles())
                 ? Futures.done()
-                : TaskFailures.succeeds(fingerprints.fingerprintFiles()).thenRun(() -> {});
+                : TaskFailures.succeeds(fingerprints.fingerprintFiles(session.job.shardCount())).thenRun(() -> {});
     }
 
     /**

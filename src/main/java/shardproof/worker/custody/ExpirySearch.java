@@ -1,5 +1,8 @@
 package shardproof.worker.custody;
 
+import com.google.common.collect.Iterables;
+import java.util.function.Function;
+import java.util.ArrayList;
 import static shardproof.worker.custody.ArchiveProbes.ask;
 import static shardproof.worker.custody.ArchiveProbes.refuse;
 
@@ -48,7 +51,10 @@ import shardproof.workstore.ReadAhead;
  * they would follow their source's deletion. A file of which it does not tell hides no other file's date.
  */
 final class ExpirySearch {
-    private final Store store;
+    /** The pages of so many files are held and asked about together. */
+private static final int FILES_AT_ONCE = 40_000;
+
+private final Store store;
     private final String archive;
     private final TaskContext context;
     private final Map<Integer, ProbeResult.Expiring> first = new TreeMap<>();
@@ -167,23 +173,14 @@ final class ExpirySearch {
                 .mapToObj(pages::get)
                 .toList();
         Set<Integer> shards = Set.copyOf(task.shards());
-        evidence.readAhead().forEach(own, page -> 0, page -> evidence.get(page.sha256()), (_, page) -> {
-            List<FileEntry> files = FileEntry.parsePage(page).stream()
+        for (List<Page> batch : SameFiles.batches(own, FILES_AT_ONCE)) {
+            List<List<FileEntry>> byPage = new ArrayList<>();
+            evidence.readAhead().forEach(batch, page -> 0, page -> FileEntry.parsePage(evidence.get(page.sha256())).stream()
                     .filter(entry -> entry.rows() > 0)
                     .filter(entry -> entry.shard() == FileEntry.ANY_SHARD || shards.contains(entry.shard()))
-                    .toList();
-            askOf(files, entry -> retention.expires(entry.file().physical()));
-            Optional<Keyring> keyring = retention.keyring();
-            if (keyring.isPresent()) {
-                var keys = new RecordedKeys(keyring.get(), files);
-                Question<FileEntry> forKey = entry -> {
-                    keys.learn(entry);
-                    return null;
-                };
-                askOf(keys.witnesses(), forKey);
-                askOf(task.eachKey() ? keys.unasked() : keys.doubted(), forKey);
-            }
-        });
+                    .toList(), (_, files) -> byPage.add(files));
+            askOfPages(byPage, retention, task.eachKey());
+        }
         if (task.part() == 0) {
             ask(() -> new ArchiveListing(context, asked.layout())
                             .askOfSupportingFiles(files -> tellAll(retention, files)))
@@ -191,8 +188,37 @@ final class ExpirySearch {
         }
     }
 
-    private void askOf(List<FileEntry> files, Question<FileEntry> question) throws IOException {
-        ReadAhead.forPath(archive).forEach(files, _ -> 0, entry -> tell(question, entry), this::keep);
+    /** A page may need only two requests, so those of many pages go out together. */
+    private void askOfPages(List<List<FileEntry>> pages, Retention retention, boolean eachKey) throws IOException {
+        Keyring keyring = retention.keyring().orElse(null);
+        Question<FileEntry> forDate = entry -> retention.expires(entry.file().physical());
+        List<FileEntry> needingRequests = new ArrayList<>();
+        for (FileEntry entry : Iterables.concat(pages)) {
+            if (keyring == null || keyring.learnsAnyway(entry.file().physical())) {
+                needingRequests.add(entry);
+            } else {
+                keep(entry, tell(forDate, entry));
+            }
+        }
+        ReadAhead.forPath(archive).forEach(needingRequests, _ -> 0, entry -> tell(forDate, entry), this::keep);
+        if (keyring != null) {
+            List<RecordedKeys> keys = new ArrayList<>();
+            for (List<FileEntry> page : pages) {
+                keys.add(new RecordedKeys(keyring, page));
+            }
+            learn(keys, RecordedKeys::witnesses);
+            learn(keys, eachKey ? RecordedKeys::unasked : RecordedKeys::doubted);
+        }
+    }
+
+    private void learn(List<RecordedKeys> pages, Function<RecordedKeys, List<FileEntry>> chosen) throws IOException {
+        Question<Map.Entry<RecordedKeys, FileEntry>> forKey = file -> {
+            file.getKey().learn(file.getValue());
+            return null;
+        };
+        ReadAhead.forPath(archive).forEach(
+            pages.stream().flatMap(page -> chosen.apply(page).stream().map(entry -> Map.entry(page, entry))).toList(),
+            _ -> 0, file -> tell(forKey, file), (file, told) -> keep(file.getValue(), told));
     }
 
     /** Every shard's rows need a table's metadata and delete files. One that is gone may only have been superseded. */

@@ -33,6 +33,9 @@ import shardproof.worker.runtime.TaskContext;
 final class PickedRows implements AutoCloseable {
     private static final int PAGE_FILES = 4096;
 
+/** About what a file takes while its page is written. */
+private static final int LINE_BYTES = 1000;
+
     private final TaskContext context;
 
     private final ProofTask.Reading reading;
@@ -106,11 +109,11 @@ final class PickedRows implements AutoCloseable {
     /** {@code files} are all that were offered, in the order of their listing. */
     ProofSums result(List<StoredFile> files) throws IOException {
         List<Page> pages = new ArrayList<>();
-        for (List<StoredFile> part :
-                Lists.partition(files.stream().filter(holding::containsKey).toList(), PAGE_FILES)) {
-            byte[] page = FileEntry.page(part.stream().map(holding::get).toList());
-            pages.add(new Page(context.evidence.put(page), Span.of(part)));
-        }
+context.evidence.readAhead().forEach(
+ Lists.partition(files.stream().filter(holding::containsKey).toList(), PAGE_FILES),
+ part -> (long) part.size() * LINE_BYTES,
+ part -> new Page(context.evidence.put(FileEntry.page(Lists.transform(part, holding::get))), Span.of(part)),
+ (_, page) -> pages.add(page));
         return new ProofSums(rows, misplaced, pages);
     }
 

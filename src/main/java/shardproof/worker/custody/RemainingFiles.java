@@ -1,5 +1,9 @@
 package shardproof.worker.custody;
 
+import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
+import java.util.stream.Collectors;
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedListMultimap;
@@ -42,7 +46,8 @@ record RemainingFiles(TaskContext context, Manifests manifests) {
 
     /** The files that one listing has to show. */
     private static final class Wanted {
-        final LongStream.Builder marks = LongStream.builder();
+        /** By the shards whose rows the files may hold. */
+final Map<Set<Integer>, LongStream.Builder> marks = new HashMap<>();
         final List<String> somePaths = new ArrayList<>();
 
         /** Whether some store would show one of them in a neighbouring range. */
@@ -67,13 +72,14 @@ record RemainingFiles(TaskContext context, Manifests manifests) {
                                 .addAll(requireNonNull(task.shardsByNode().get(node)));
                     }
                 });
-        for (List<Page> pages :
-                SameFiles.batches(List.copyOf(shardsByPage.keySet()), context.budgetBytes / FILE_BYTES)) {
-            if (!areListed(task, read(pages, shardsByPage, task.range()))) {
-                return new CustodyResult.Recognized(List.of(), false);
-            }
+        Set<Integer> asked = task.shardsByNode().values().stream().flatMap(List::stream).collect(Collectors.toSet());
+        Set<Integer> lacking = new HashSet<>();
+        for (List<Page> pages : SameFiles.batches(List.copyOf(shardsByPage.keySet()), context.budgetBytes / FILE_BYTES)) {
+            Optional<Set<Integer>> found = lacking(task, read(pages, shardsByPage, task.range()));
+            found.ifPresent(lacking::addAll);
+if (found.isEmpty() || (!lacking.isEmpty() && lacking.containsAll(asked))) { return new CustodyResult.Recognized(List.of(), false); }
         }
-        return new CustodyResult.Recognized(List.of(), true);
+        return new CustodyResult.Recognized(List.of(), lacking.isEmpty(), Set.copyOf(Sets.difference(asked, lacking)));
     }
 
     /** By node. A manifest's root stands for its archive if {@code ofArchive} is set, and otherwise for its source. */
@@ -89,10 +95,11 @@ record RemainingFiles(TaskContext context, Manifests manifests) {
         var wanted = new Wanted();
         manifests.readAhead(pages, Page::span, page -> manifests.page(page.sha256()), (page, entries) -> {
             Set<Integer> shards = requireNonNull(shardsByPage.get(page));
-            for (FileEntry entry : entries) {
+            Map<Integer, LongStream.Builder> byShard = new HashMap<>();
+for (FileEntry entry : entries) {
                 if (entry.rows() > 0 && shards.contains(entry.shard()) && range.mayHold(entry.path())) {
                     long mark = FileIdentities.listed(entry.file());
-                    wanted.marks.add(mark);
+                    byShard.computeIfAbsent(entry.shard(), shard -> wanted.marks.computeIfAbsent(shard == FileEntry.ANY_SHARD ? shards : Set.of(shard), _ -> LongStream.builder())).add(mark);
                     wanted.mayLieOutside |= !range.surelyHolds(entry.path());
                     // Every so many files would be the same few places in each shard's pages.
                     if (mark % step == 0) {
@@ -104,8 +111,13 @@ record RemainingFiles(TaskContext context, Manifests manifests) {
         return wanted;
     }
 
-    private boolean areListed(CustodyTask.Remains task, Wanted wanted) throws IOException {
-        long[] marks = wanted.marks.build().sorted().toArray();
+    /** The shards of which a file is not listed. Absent if an archive cannot be listed at all. */
+private Optional<Set<Integer>> lacking(CustodyTask.Remains task, Wanted wanted) throws IOException {
+Map<Set<Integer>, long[]> byShards = new HashMap<>();
+wanted.marks.forEach((shards, each) -> byShards.put(shards, each.build().toArray()));
+wanted.marks.clear();
+long[] marks = Longs.concat(byShards.values().toArray(long[][]::new));
+Arrays.sort(marks);
         BitSet found = new BitSet();
         Consumer<StoredFile> visitor = file -> {
             int index = Arrays.binarySearch(marks, FileIdentities.listed(file));
@@ -122,10 +134,12 @@ record RemainingFiles(TaskContext context, Manifests manifests) {
                 throw e;
             }
             LoggerFactory.getLogger(RemainingFiles.class).debug("Another job's archive cannot be listed", e);
-            return false;
+return Optional.empty();
         }
         // Two manifests may list one file.
-        return Arrays.stream(marks).allMatch(mark -> found.get(Arrays.binarySearch(marks, mark)));
+        return Optional.of(byShards.entrySet().stream()
+.filter(each -> !Arrays.stream(each.getValue()).allMatch(mark -> found.get(Arrays.binarySearch(marks, mark))))
+.flatMap(each -> each.getKey().stream()).collect(Collectors.toSet()));
     }
 
     private void list(CustodyTask.Remains task, Wanted wanted, Consumer<StoredFile> visitor) throws IOException {

@@ -1,5 +1,6 @@
 package shardproof.control.custody.proof;
 
+import com.google.common.collect.Sets;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ContiguousSet;
@@ -66,7 +67,7 @@ record ListedFiles(
     /** Fewer pages are too few files to be worth a task that cuts them. */
     private static final int LEAST_CUT_PAGES = 64;
 
-    /** One listing answers for all records together. */
+    /** One listing answers for all records together. A changed file leaves the other shards' records proved. */
     @Override
     public CompletableFuture<Set<String>> unchanged(List<Provable> records) {
         SortedMap<String, List<Integer>> shardsByNode = new TreeMap<>();
@@ -86,11 +87,8 @@ record ListedFiles(
                                 cut -> look.run(
                                         new CustodyTask.Remains(
                                                 shardsByNode, folder(), layout.profiles(), layout, places, cut.range()),
-                                        first -> first.all(),
-                                        (_, second) -> second)))
-                        .thenApply(found -> found.stream().allMatch(CustodyResult.Recognized::all)
-                                ? known.stream().map(Provable::id).collect(Collectors.toSet())
-                                : Set.<String>of()),
+                                        first -> !first.wholeShards().isEmpty(), (first, second) -> new CustodyResult.Recognized(List.of(), first.all() && second.all(), Set.copyOf(Sets.intersection(first.wholeShards(), second.wholeShards()))))))
+                        .thenApply(found -> known.stream().filter(record -> found.stream().allMatch(range -> range.wholeShards().contains(record.shard()))).map(Provable::id).collect(Collectors.toSet())),
                 Set.of());
     }
 

@@ -73,7 +73,7 @@ final class ManifestStep {
 
     private CompletableFuture<Boolean> prepare(int shard) {
         return TaskFailures.ifLost(
-                ReleasedShard.prepare(session, shard, candidates.standing(shard).source())
+                ReleasedShard.prepare(session, shard, candidates.standing(shard).source(), candidates.request.claims().size())
                         .thenApply(done -> true),
                 () -> completedFuture(false));
     }
