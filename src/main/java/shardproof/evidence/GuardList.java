@@ -1,5 +1,9 @@
 package shardproof.evidence;
 
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.SequenceWriter;
+import tools.jackson.databind.ObjectWriter;
+import tools.jackson.core.exc.JacksonIOException;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -29,7 +33,9 @@ import shardproof.store.s3.S3Version;
 public final class GuardList implements Closeable {
     private static final String NAME = "released.files.jsonl";
 
-    private final Path draft;
+    private static final ObjectWriter LINES = Json.MAPPER.writer().withRootValueSeparator("\n").without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
+
+private final Path draft;
 
     private record ObjectGuard(
             String path, @Nullable String sha256, @Nullable String etag, List<String> at) {}
@@ -57,8 +63,9 @@ public final class GuardList implements Closeable {
         var ids = new LocalIds();
         Map<String, Optional<String>> folderIds = new HashMap<>();
         try (OutputStream out = new BufferedOutputStream(
-                Files.newOutputStream(draft, StandardOpenOption.CREATE, StandardOpenOption.APPEND))) {
-            for (FileEntry entry : files) {
+                Files.newOutputStream(draft, StandardOpenOption.CREATE, StandardOpenOption.APPEND));
+SequenceWriter lines = LINES.writeValues(out)) {
+for (FileEntry entry : files) {
                 String path = entry.path();
                 Record guard = Stores.isRemote(path)
                         ? new ObjectGuard(
@@ -75,12 +82,13 @@ public final class GuardList implements Closeable {
                                                 path.substring(0, path.lastIndexOf('/') + 1),
                                                 folder -> idOf(folder, ids))
                                         .orElse(null));
-                out.write(Json.bytes(guard));
-                out.write('\n');
-            }
-        } catch (IOException e) {
-            throw LostOutputException.of(draft.resolveSibling(NAME), e);
-        }
+                lines.write(guard);
+}
+lines.flush();
+if (!files.isEmpty()) {
+out.write('\n');
+}
+        } catch (IOException e) { throw LostOutputException.of(draft.resolveSibling(NAME), e); } catch (JacksonIOException e) { throw LostOutputException.of(draft.resolveSibling(NAME), e.getCause()); }
     }
 
     private static Optional<String> idOf(String folder, LocalIds ids) {

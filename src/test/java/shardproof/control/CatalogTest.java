@@ -56,8 +56,15 @@ class CatalogTest extends OnErasures {
         assertThat(archiveReads()).containsExactly(COMPACTED);
     }
 
-    @Test
-    void aLostFileIsNoticed() throws IOException {
+    /** Shard 0 has a compacted file, and is proved again. */
+@Test
+void aLossInAnotherShardIsNoticedBesideIt() throws IOException {
+site.delete(Site.archive(4));
+
+assertRefused(site.check(0, null), Code.RELEASED_ROWS_AT_RISK);
+}
+
+@Test void aLostFileIsNoticed() throws IOException {
         site.delete(Site.archive(3));
 
         assertRefused(site.check(0, null), Code.RELEASED_ROWS_AT_RISK);
@@ -83,7 +90,7 @@ class CatalogTest extends OnErasures {
         site.delete("state/work/scratch");
 
         assertThat(site.check(0, null).refusal()).isNull();
-        assertThat(archiveReads()).contains(Site.archive(1), Site.archive(3));
+        assertThat(archiveReads()).contains(Site.archive(3));
     }
 
     @Test
@@ -95,7 +102,7 @@ class CatalogTest extends OnErasures {
         }
 
         assertThat(site.check(0, null).refusal()).isNull();
-        assertThat(archiveReads()).contains(Site.archive(1), Site.archive(3));
+        assertThat(archiveReads()).contains(Site.archive(3));
     }
 
     @Test
@@ -126,7 +133,7 @@ class CatalogTest extends OnErasures {
         site.append(new Command.Cancel(List.of("notes"), "a test"));
 
         assertThat(site.check(0, null).refusal()).isNull();
-        assertThat(archiveReads()).contains(Site.archive(1), Site.archive(3));
+        assertThat(archiveReads()).contains(Site.archive(3));
     }
 
     @Test

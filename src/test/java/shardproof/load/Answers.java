@@ -127,7 +127,13 @@ record Answers(
                         .sum();
     }
 
-    static Digest digest(long count) {
+    /** Every {@code parts}th page of a node. */
+List<Page> partOf(String node, int part, int parts) {
+List<Page> all = Objects.requireNonNull(pagesByNode.get(node), node);
+return IntStream.iterate(part, index -> index < all.size(), index -> index + parts).mapToObj(all::get).toList();
+}
+
+static Digest digest(long count) {
         return new Digest(count, count * ~ODD + Math.multiplyHigh(count, ODD), count * ODD);
     }
 

@@ -57,7 +57,7 @@ class ControlPlaneLoadTest {
         // Each of the 1,000 bad keys takes two small reads, which spare the search of its shard's whole index.
         assertThat(load.figures.get("requests to the work store for the run").intValue())
                 .isLessThan(36_000 + 2 * 1000);
-        // One listing, and each page of the manifests once.
+        // One listing, and each page of the manifests once. The archive's 1,000 are read again for their files' encryption keys.
         assertThat(load.figures
                         .get("listing and probing requests for the release")
                         .intValue())
@@ -66,7 +66,7 @@ class ControlPlaneLoadTest {
         assertThat(load.figures
                         .get("requests to the work store for the release")
                         .intValue())
-                .isBetween(1000, 1700);
+                .isBetween(2000, 2700);
     }
 
     @Test

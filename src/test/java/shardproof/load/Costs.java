@@ -4,7 +4,6 @@ import com.google.common.collect.Streams;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import shardproof.manifest.Page;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.KeyLocator;
@@ -137,8 +136,10 @@ record Costs(Answers answers, double compression) {
                         nodes.coreSeconds() + pages.coreSeconds() + (double) files * LISTED_FILE_CORE_SECONDS,
                         nodes.workRequests() + pages.workRequests());
             }
-            // No rule covers the archive, so its manifest is not read.
-            case ProbeTask.Expiry _ -> new Cost(0, 0, 0);
+            case ProbeTask.Expiry task -> {
+Cost pages = onPartOf(task.node(), task.part(), task.parts());
+yield pages.plus(new Cost(0, (double) new InputRequests(answers).aboutFiles(task).all() * REQUEST_CORE_SECONDS, 0));
+}
             case CustodyTask.Covered task -> onPages(task.pages(), task.now().size());
             case CustodyTask.CountDeletable task ->
                 onPages(task.pages(), task.now().size());
@@ -346,9 +347,7 @@ record Costs(Answers answers, double compression) {
     /** Reads a manifest's node, and then every {@code parts}th of its pages. */
     private Cost onPartOf(String node, int part, int parts) {
         List<Page> all = Objects.requireNonNull(answers.pagesByNode().get(node), node);
-        List<Page> own = IntStream.iterate(part, index -> index < all.size(), index -> index + parts)
-                .mapToObj(all::get)
-                .toList();
+        List<Page> own = answers.partOf(node, part, parts);
         return onObjects(1L + own.size(), 5L * all.size() * NODE_LINE_BYTES + bytes(own));
     }
 

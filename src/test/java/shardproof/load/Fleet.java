@@ -1,5 +1,6 @@
 package shardproof.load;
 
+import shardproof.task.ProbeTask;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.AtomicLongMap;
@@ -57,6 +58,9 @@ final class Fleet implements AutoCloseable {
     /** What their listings and probes would have asked of the input, by kind. */
     final AtomicLongMap<String> inputRequests = AtomicLongMap.create();
 
+/** The same for the HEADs of archive files. */
+private final AtomicLongMap<String> fileRequests = AtomicLongMap.create();
+
     /** The kinds of task that have run although their costs are not modelled. */
     final Set<String> uncharged = ConcurrentHashMap.newKeySet();
 
@@ -107,8 +111,7 @@ final class Fleet implements AutoCloseable {
                         finished,
                         "listing and probing requests",
                         inputRequests,
-                        "requests to the work store",
-                        workRequests)
+                        "requests about single files", fileRequests, "requests to the work store", workRequests)
                 .forEach((what, byKind) -> {
                     String name = what + " for the " + step;
                     System.out.println(name + ": " + new TreeMap<>(byKind.asMap()));
@@ -142,7 +145,13 @@ final class Fleet implements AutoCloseable {
             uncharged.add(task.getClass().getSimpleName());
         }
         InputRequests.Count asked = new InputRequests(costs.answers()).of(task, result);
-        double inputSeconds = (double) asked.inTurn() * Costs.REQUEST_SECONDS;
+double inputSeconds = (double) asked.inTurn() * Costs.REQUEST_SECONDS;
+if (task instanceof ProbeTask.Expiry question) {
+InputRequests.Count heads = new InputRequests(costs.answers()).aboutFiles(question);
+String job = question.archive() == null ? assignment.job() : question.archive().layout().name();
+inputSeconds += Math.max((double) heads.inTurn() * Costs.REQUEST_SECONDS, queueFor(job, (double) heads.all()));
+fileRequests.addAndGet(task.getClass().getSimpleName(), heads.all());
+}
         double waitSeconds = Math.max(cost.waitSeconds(), queueFor(WORK_STORE, cost.workRequests() / workPrefixes));
         if (task instanceof ListingTask.ListFiles listing) {
             listings.add(listing.pass());

@@ -1,8 +1,8 @@
 package shardproof.control.listing;
 
+import shardproof.control.tasks.Catalog;
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -220,16 +220,7 @@ public final class Findings {
 
     private List<String> keptScans(
             JobState job, Collection<Span> spans, BiPredicate<String, ScanResult.Scanned> which) {
-        List<String> scans = new ArrayList<>();
-        session.ledger.results(job.job().name()).forEach((id, kept) -> {
-            if (kept.owner() == FileRole.ARCHIVE
-                    && kept.result() instanceof ScanResult.ScanOutcome outcome
-                    && spans.stream().anyMatch(outcome.scan().chunk().span()::mayOverlap)
-                    && which.test(id, outcome.scan())) {
-                scans.add(id);
-            }
-        });
-        return scans;
+        return Catalog.of(session.ledger, job).overlapping(spans).entries().stream().filter(each -> which.test(each.id(), each.scan())).map(Catalog.Entry::id).toList();
     }
 
     private CompletableFuture<Void> forget(JobState job, List<String> scans) {

@@ -1,10 +1,10 @@
 package shardproof.control.listing;
 
+import shardproof.control.tasks.Catalog;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -18,13 +18,11 @@ import shardproof.job.Layout;
 import shardproof.job.Locations;
 import shardproof.ledger.JobState;
 import shardproof.manifest.Page;
-import shardproof.manifest.PagesByPath;
 import shardproof.rules.Decision;
 import shardproof.store.FolderIdentity;
 import shardproof.store.Store;
 import shardproof.store.Stores;
 import shardproof.task.ManifestTask;
-import shardproof.task.ScanResult;
 import shardproof.task.Task;
 
 /**
@@ -99,42 +97,37 @@ public final class OtherJobs {
                 .filter(files -> !sharer.byPathAlone() || files.chunk().owner() == FileRole.ARCHIVE)
                 .sorted(Comparator.comparing(files -> files.chunk().span().first()))
                 .toList();
-        Set<Page> pages = new LinkedHashSet<>();
-        session.ledger.results(other.job().name()).values().forEach(kept -> {
-            if (kept.owner() == FileRole.ARCHIVE && kept.result() instanceof ScanResult.ScanOutcome outcome) {
-                pages.add(new Page(outcome.scan().page(), outcome.scan().chunk().span()));
-            }
-        });
+Catalog catalog = Catalog.of(session.ledger, other);
+int pages = pagesOf(catalog.entries()).size();
         // A verdict can outlast its scans, as after a restore.
         List<String> nodes = other.standing().stream()
-                .filter(basis -> basis.archivePages() > pages.size())
+                .filter(basis -> basis.archivePages() > pages)
                 .map(Decision.Basis::archiveNode)
                 .distinct()
                 .toList();
         Set<String> own =
                 reads.stream().map(Task.Files::page).filter(Objects::nonNull).collect(Collectors.toSet());
-        List<Page> differing =
-                pages.stream().filter(page -> !own.contains(page.sha256())).toList();
-        if (differing.isEmpty() && nodes.isEmpty()) {
+        Catalog differing = catalog.filter(each -> !own.contains(each.scan().page()));
+if (differing.entries().isEmpty() && nodes.isEmpty()) {
             return CompletableFuture.completedFuture(true);
         }
-        var byPath = new PagesByPath(sharer.byPathAlone() ? differing : List.of());
+        
         return Futures.each(
                         batches(reads),
                         batch -> TaskFailures.succeeds(session.run(new ManifestTask.CrossCheck(
                                         batch,
                                         other.context().id(),
-                                        sharer.byPathAlone()
-                                                ? byPath.overlapping(Lists.transform(
-                                                        batch,
-                                                        files -> files.chunk().span()))
-                                                : differing,
+                                        pagesOf(sharer.byPathAlone() ? differing.near(Lists.transform(batch, files -> files.chunk().span())) : differing.entries()),
                                         nodes))
                                 .thenCompose(found -> Findings.reportContradiction(session, other, found))))
                 .thenApply(compared -> !compared.contains(false));
     }
 
-    private static List<List<Task.Files>> batches(List<Task.Files> reads) {
+    private static List<Page> pagesOf(List<Catalog.Entry> entries) {
+return entries.stream().map(Catalog.Entry::page).distinct().toList();
+}
+
+private static List<List<Task.Files>> batches(List<Task.Files> reads) {
         List<List<Task.Files>> batches = new ArrayList<>();
         int room = 0;
         for (Task.Files files : reads) {

@@ -1,7 +1,6 @@
 package shardproof.control.tasks;
 
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,7 +47,7 @@ public final class ScanCache {
     private final Session session;
     private final KeptResults results;
     private final JobState state;
-    private final EarlierScans earlier;
+    private final SkipOffers earlier;
     /** Whether an audit is about to build tallies, for which it would otherwise read the archive twice. */
     private final boolean tallies;
 
@@ -101,7 +100,7 @@ public final class ScanCache {
         this.session = session;
         this.results = results;
         this.state = state;
-        earlier = new EarlierScans(session.ledger, state);
+        earlier = new SkipOffers(session.ledger, state);
         tallies = !state.temporary()
                 && state.runs().values().stream().anyMatch(run -> run.audit() != null)
                 && state.custody().lacksTallies();
@@ -158,7 +157,7 @@ public final class ScanCache {
             return CompletableFuture.failedFuture(new TaskFailedException(new Result.Lost(List.of())));
         }
         Kept base = base(chunk);
-        EarlierScans.Offer offer = earlier.offer(chunk, session.places.of(FileRole.ARCHIVE));
+        SkipOffers.Offer offer = earlier.offer(chunk, session.places.of(FileRole.ARCHIVE));
 
         ScanTask.Scan task = new ScanTask.Scan(
                 chunk,
@@ -224,16 +223,8 @@ public final class ScanCache {
     /** Forgets the archive's scans that a {@link RereadRule} chooses, so that the next round reads their files. */
     public CompletableFuture<Void> reread(double share, Instant since) {
         return session.settle().thenCompose(settled -> {
-            Map<String, ScanResult.Scanned> scans = new HashMap<>();
-            List<RereadRule.Read> reads = new ArrayList<>();
-            session.ledger.results(session.job.name()).forEach((id, kept) -> {
-                if (kept.owner() == FileRole.ARCHIVE
-                        && kept.result() instanceof ScanResult.ScanOutcome outcome
-                        && isCurrent(id, outcome.scan())) {
-                    scans.put(id, outcome.scan());
-                    reads.add(new RereadRule.Read(id, outcome.scan().chunk().bytes(), kept.readAtMillis()));
-                }
-            });
+Catalog current = Catalog.of(session.ledger, state).filter(each -> isCurrent(each.id(), each.scan()));
+List<RereadRule.Read> reads = current.entries().stream().map(each -> new RereadRule.Read(each.id(), each.scan().chunk().bytes(), each.readAtMillis())).toList();
             Instant now = Instant.parse(session.environment.stamp("").at());
             List<String> due = RereadRule.due(reads, share, since.toEpochMilli(), now.toEpochMilli());
             Set<String> forgotten = Set.copyOf(due);
@@ -245,9 +236,7 @@ public final class ScanCache {
                                     .filter(flight -> flight.chunk.owner() == FileRole.ARCHIVE)
                                     .mapToLong(flight -> flight.readAtMillis))
                     .reduce(since.toEpochMilli(), Math::min);
-            due.stream()
-                    .map(id -> Objects.requireNonNull(scans.get(id)))
-                    .forEach(scan -> rereadPages.put(scan.chunk().span().first(), scan.page()));
+            current.filter(each -> forgotten.contains(each.id())).entries().forEach(each -> rereadPages.put(each.segment().span().first(), each.scan().page()));
             return session.commit(due, part -> new TaskCommand.Forget(session.job.name(), part, List.of()));
         });
     }
@@ -288,7 +277,7 @@ public final class ScanCache {
         }
     }
 
-    private void keep(ScanResult.ScanOutcome outcome, EarlierScans.@Nullable Offer offer, Flight flight) {
+    private void keep(ScanResult.ScanOutcome outcome, SkipOffers.@Nullable Offer offer, Flight flight) {
         // To repeat a failed scan too would let two jobs that meet one bad file overtake each other for ever.
         if (((flight.overtaken || flight.faulted)
                         && outcome instanceof ScanResult.Scanned scan
@@ -468,7 +457,7 @@ public final class ScanCache {
     }
 
     /** The scans that begin within the span, and the last one before it. */
-    static <T> Stream<T> around(Span span, NavigableMap<String, T> byFirst) {
+    private static <T> Stream<T> around(Span span, NavigableMap<String, T> byFirst) {
         Stream<T> within = span.first().compareTo(span.last()) <= 0
                 ? byFirst.subMap(span.first(), true, span.last(), true).values().stream()
                 : Stream.ofNullable(byFirst.get(span.first()));

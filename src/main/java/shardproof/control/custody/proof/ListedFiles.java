@@ -62,7 +62,10 @@ record ListedFiles(
     /** One task reads about so many rows. */
     private static final long PART_ROWS = 20_000_000;
 
-    private static final int MOST_PARTS = 64;
+    /** One task goes through the segments of about so many files. */
+private static final int CATALOG_FILES = 50_000;
+
+private static final int MOST_PARTS = 64;
 
     /** Fewer pages are too few files to be worth a task that cuts them. */
     private static final int LEAST_CUT_PAGES = 64;
@@ -128,11 +131,11 @@ record ListedFiles(
                         range -> new ProofTask.Known(
                                 allProved || proofs.size() > 1 ? proofs : List.of(),
                                 lastRead != null ? lastRead : Iterables.getFirst(proofs, null),
-                                catalog.in(range))))
+                                catalog.in(range)), catalog.files()))
                 .exceptionallyCompose(failure -> TaskFailures.ignore(
                         lastRead == null && proofs.isEmpty()
                                 ? CompletableFuture.failedFuture(failure)
-                                : sum(pick, records, _ -> ProofTask.Known.NOTHING),
+                                : sum(pick, records, _ -> ProofTask.Known.NOTHING, 0),
                         ProofSums.NONE));
     }
 
@@ -148,19 +151,20 @@ record ListedFiles(
                         && pick.reading()
                                 .equals(new Readings(layout)
                                         .scanned(owner.terms(), owner.context().hashKey()))
-                ? session.offLoop(() -> Catalog.of(session.ledger, owner))
+                ? session.offLoop(() -> Catalog.withDigests(session.ledger, owner))
                 : completedFuture(Catalog.NONE);
     }
 
     private CompletableFuture<ProofSums> sum(
-            ProofTask.Pick pick, List<Provable> records, Function<PathRange, ProofTask.Known> known) {
+            ProofTask.Pick pick, List<Provable> records, Function<PathRange, ProofTask.Known> known, long knownFiles) {
         long rows = records.stream()
                 .mapToLong(record -> Objects.requireNonNull(record.digest()).count())
                 .sum();
         int least = Math.clamp(rows / PART_ROWS, 1, MOST_PARTS);
         List<Integer> shards = SearchedFiles.shardsOf(records);
-        return cut(records, least)
-                .thenCompose(cuts -> Futures.each(cuts, cut -> {
+        // The rows of one shard may be few, and still lie among all files.
+return cut(records, Math.clamp(knownFiles / CATALOG_FILES, least, MOST_PARTS))
+.thenCompose(cuts -> Futures.each(cuts, cut -> {
                     ProofTask.Known inRange = known.apply(cut.range());
                     // Each part lists the whole range, so one has several only if it could not be cut.
                     int parts = Math.clamp(

@@ -4,11 +4,7 @@ import static java.util.Comparator.comparing;
 import static java.util.Comparator.reverseOrder;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.ImmutableSortedMap;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +22,12 @@ import shardproof.task.Chunk;
 import shardproof.task.ExtentStamp;
 import shardproof.task.ScanResult;
 import shardproof.task.ScanTask;
-import shardproof.task.Segment;
 
 /**
- * Finds the kept scans, of any job, by which the {@link SkipRule} lets a chunk's scan skip files. The files' extents lie
- * in those scans' summaries, so the leader handles only references, and holds its index of them for seconds.
+ * Offers a chunk's scan the segments of any job's {@link Catalog} by which the {@link SkipRule} lets it skip files. It holds its
+ * choice of catalogs for seconds.
  */
-final class EarlierScans {
+final class SkipOffers {
     /** Each scan keeps the extents of the files that it skipped too, so the latest few jobs know all that is known. */
     private static final int MOST_JOBS = 4;
 
@@ -56,26 +51,27 @@ final class EarlierScans {
 
         ScanTask.Skipping skipping() {
             return new ScanTask.Skipping(
-                    stamp, scans.stream().map(Known::segment).toList());
+                    stamp, scans.stream().map(known -> known.entry().segment()).toList());
         }
 
         /** A task may wait for hours, and a finding in that time has not reached it. Nor has this offer, if an earlier leader sent it. */
         boolean stillCovers(ScanResult.Scanned result) {
             String doubts = result.extents() == null ? null : result.extents().doubts();
             return doubts == null
-                    || (doubts.equals(stamp.doubts()) && scans.stream().allMatch(EarlierScans.this::isKept))
+                    || (doubts.equals(stamp.doubts()) && scans.stream().allMatch(SkipOffers.this::isKept))
                     || doubts.equals(doubts());
         }
     }
 
-    /** {@code work} is held so that the ledger need not load it again for each look at the scan. */
-    private record Known(String job, String id, Segment segment, FinishedWork work) {}
+    private record Known(Believed of, Catalog.Entry entry) {}
 
-    /** Has each job's scans by their first paths. */
-    private record Index(ExtentStamp stamp, List<NavigableMap<String, Known>> byJob) {}
+/** {@code work} is held so that the ledger need not load it again for each look at a scan. */
+private record Believed(String job, Catalog catalog, FinishedWork work) {}
+
+private record Index(ExtentStamp stamp, List<Believed> byJob) {}
 
     /** {@code own} is the job as its session began. */
-    EarlierScans(Ledger ledger, JobState own) {
+    SkipOffers(Ledger ledger, JobState own) {
         this.ledger = ledger;
         this.own = own;
     }
@@ -98,9 +94,7 @@ final class EarlierScans {
                 index.stamp(),
                 index.byJob().stream()
                         .filter(_ -> skips)
-                        .flatMap(byFirst ->
-                                ScanCache.around(chunk.span(), byFirst).limit(MOST_SCANS_A_JOB))
-                        .filter(known -> known.segment().span().mayOverlap(chunk.span()))
+                        .flatMap(job -> job.catalog().near(List.of(chunk.span())).stream().limit(MOST_SCANS_A_JOB).map(entry -> new Known(job, entry)))
                         .toList());
     }
 
@@ -144,25 +138,17 @@ final class EarlierScans {
                                 .thenComparing(other -> !other.runs().isEmpty())
                                 .thenComparing(other -> requireNonNullElse(other.comparedAt(), ""), reverseOrder()))
                         .map(other -> scansOf(other, stamp, since(other, reading)))
-                        .filter(scans -> !scans.isEmpty())
+                        .filter(other -> !other.catalog().entries().isEmpty())
                         .limit(MOST_JOBS)
                         .toList());
     }
 
     /** The job that made a finding keeps the outdated scan from which the failed one was to inherit. */
-    private NavigableMap<String, Known> scansOf(JobState job, ExtentStamp stamp, String reading) {
+    private Believed scansOf(JobState job, ExtentStamp stamp, String reading) {
         String name = job.job().name();
         FinishedWork work = ledger.loadWork(name);
         Set<Chunk> listed = job.doubt() == null ? null : Set.copyOf(ledger.chunks(name));
-        Map<String, Known> byFirst = new HashMap<>();
-        ledger.results(name).forEach((id, kept) -> {
-            if (kept.result() instanceof ScanResult.Scanned scan
-                    && SkipRule.believes(stamp, scan, reading)
-                    && (listed == null || listed.contains(scan.chunk()))) {
-                byFirst.put(scan.chunk().span().first(), new Known(name, id, Segment.of(job.context(), scan), work));
-            }
-        });
-        return ImmutableSortedMap.copyOf(byFirst);
+        return new Believed(name, Catalog.of(ledger, job).filter(each -> each.whole() && SkipRule.believes(stamp, each.scan(), reading) && (listed == null || listed.contains(each.scan().chunk()))), work);
     }
 
     private boolean isOwn(JobState job) {
@@ -170,10 +156,10 @@ final class EarlierScans {
     }
 
     private boolean isKept(Known known) {
-        KeptResult kept = ledger.result(known.job(), known.id());
+        KeptResult kept = ledger.result(known.of().job(), known.entry().id());
         return kept != null
                 && kept.result() instanceof ScanResult.Scanned scan
-                && scan.page().equals(known.segment().page());
+                && scan.page().equals(known.entry().segment().page());
     }
 
     private static String since(JobState job, String reading) {
