@@ -44,7 +44,7 @@ import shardproof.task.Result;
 final class JobDriver {
     private static final String TIMER = "timer";
 
-    /** A job lists for itself if the one whose listing it was to share takes this much longer than the timer's period. */
+    /** A job lists for itself if the one whose listing or reads it was to share takes this much longer than the timer's period. */
     private static final int SHARING_PATIENCE_TICKS = 900 * Environment.TICKS_PER_SECOND;
 
     /** A job that is due waits this long for the busy jobs of its archive, since only idle ones can share a listing. */
@@ -160,10 +160,23 @@ final class JobDriver {
         if (period == 0 || ticksSinceListing < period || session.precedence.isLull()) {
             return false;
         }
+        if (ticksSinceListing < period + SHARING_PATIENCE_TICKS && all.stream().anyMatch(this::readsForThis)) {
+            return false;
+        }
         return ticksSinceListing >= period + GATHERING_TICKS
                 || all.stream()
                         .filter(job -> job.isBusy() && job.busyTicks < GATHERING_TICKS)
                         .noneMatch(job -> job.hasVerdicts() && SharedListing.serves(session, job.session));
+    }
+
+    /** Whether another job's run is reading this live archive's new files, most of which this job's range can then skip. */
+    private boolean readsForThis(JobDriver other) {
+        return other.verification != null
+                && !equals(other)
+                && session.job.live()
+                && session.job.range() != null
+                && other.session.job.range() != null
+                && other.session.job.archivePath().equals(session.job.archivePath());
     }
 
     private boolean isBusy() {

@@ -1,9 +1,7 @@
 package shardproof.evidence;
 
-import tools.jackson.databind.SerializationFeature;
-import tools.jackson.databind.SequenceWriter;
-import tools.jackson.databind.ObjectWriter;
-import tools.jackson.core.exc.JacksonIOException;
+import static java.util.Objects.requireNonNull;
+
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -25,6 +23,10 @@ import shardproof.manifest.FileEntry;
 import shardproof.store.Stores;
 import shardproof.store.local.LocalIds;
 import shardproof.store.s3.S3Version;
+import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.SequenceWriter;
+import tools.jackson.databind.SerializationFeature;
 
 /**
  * The files that one command has released, each with what tells a deletion whether it is still the verified one. A folder has only
@@ -33,9 +35,10 @@ import shardproof.store.s3.S3Version;
 public final class GuardList implements Closeable {
     private static final String NAME = "released.files.jsonl";
 
-    private static final ObjectWriter LINES = Json.MAPPER.writer().withRootValueSeparator("\n").without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
+    private static final ObjectWriter LINES =
+            Json.MAPPER.writer().withRootValueSeparator("\n").without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
 
-private final Path draft;
+    private final Path draft;
 
     private record ObjectGuard(
             String path, @Nullable String sha256, @Nullable String etag, List<String> at) {}
@@ -63,9 +66,9 @@ private final Path draft;
         var ids = new LocalIds();
         Map<String, Optional<String>> folderIds = new HashMap<>();
         try (OutputStream out = new BufferedOutputStream(
-                Files.newOutputStream(draft, StandardOpenOption.CREATE, StandardOpenOption.APPEND));
-SequenceWriter lines = LINES.writeValues(out)) {
-for (FileEntry entry : files) {
+                        Files.newOutputStream(draft, StandardOpenOption.CREATE, StandardOpenOption.APPEND));
+                SequenceWriter lines = LINES.writeValues(out)) {
+            for (FileEntry entry : files) {
                 String path = entry.path();
                 Record guard = Stores.isRemote(path)
                         ? new ObjectGuard(
@@ -83,12 +86,16 @@ for (FileEntry entry : files) {
                                                 folder -> idOf(folder, ids))
                                         .orElse(null));
                 lines.write(guard);
-}
-lines.flush();
-if (!files.isEmpty()) {
-out.write('\n');
-}
-        } catch (IOException e) { throw LostOutputException.of(draft.resolveSibling(NAME), e); } catch (JacksonIOException e) { throw LostOutputException.of(draft.resolveSibling(NAME), e.getCause()); }
+            }
+            lines.flush();
+            if (!files.isEmpty()) {
+                out.write('\n');
+            }
+        } catch (IOException e) {
+            throw LostOutputException.of(draft.resolveSibling(NAME), e);
+        } catch (JacksonIOException e) {
+            throw LostOutputException.of(draft.resolveSibling(NAME), requireNonNull(e.getCause()));
+        }
     }
 
     private static Optional<String> idOf(String folder, LocalIds ids) {

@@ -1,9 +1,8 @@
 package shardproof.evidence;
 
-import shardproof.common.Parallel;
-import com.google.common.collect.Lists;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Verify;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +17,7 @@ import shardproof.certificate.BadEvidenceException;
 import shardproof.certificate.Certificate;
 import shardproof.certificate.Envelope;
 import shardproof.certificate.Receipt;
+import shardproof.common.Parallel;
 import shardproof.common.Sha256;
 import shardproof.manifest.FileEntry;
 import shardproof.manifest.Manifest;
@@ -28,9 +28,9 @@ public final class ServiceEvidence implements Manifest.Nodes {
     public static final int BATCH = 256;
 
     /** A control node reads so many side by side. */
-private static final int PAGES_A_REQUEST = 16;
+    private static final int PAGES_A_REQUEST = 16;
 
-private final Api api;
+    private final Api api;
     private final Supplier<String> publicKey;
 
     /** What was {@code found} of the first {@code count} objects of a list. */
@@ -82,13 +82,18 @@ private final Api api;
     /** The data files that a release lets go, and not markers that were only passed over. The {@code known} pages are from {@link #readSome}. */
     public List<FileEntry> deletableFiles(Reply.Outcome release, Map<String, byte[]> known) throws IOException {
         List<String> pages = Objects.requireNonNull(release.deletable(), "a release names its pages");
-        return Parallel.map(Lists.partition(pages, PAGES_A_REQUEST), Manifest.READS_AT_ONCE, some -> filesOn(some, known))
-                .stream().flatMap(List::stream).toList();
+        return Parallel.map(
+                        Lists.partition(pages, PAGES_A_REQUEST), Manifest.READS_AT_ONCE, some -> filesOn(some, known))
+                .stream()
+                .flatMap(List::stream)
+                .toList();
     }
 
     /** A page that a transfer lacks is asked for by itself, which tells the leader of its loss. */
     private List<FileEntry> filesOn(List<String> pages, Map<String, byte[]> known) throws IOException {
-        Map<String, byte[]> fetched = readSome(pages.stream().filter(page -> !known.containsKey(page)).toList()).found();
+        Map<String, byte[]> fetched = readSome(
+                        pages.stream().filter(page -> !known.containsKey(page)).toList())
+                .found();
         List<FileEntry> files = new ArrayList<>();
         for (String name : pages) {
             byte[] page = known.getOrDefault(name, fetched.get(name));

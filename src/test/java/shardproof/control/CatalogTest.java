@@ -57,14 +57,15 @@ class CatalogTest extends OnErasures {
     }
 
     /** Shard 0 has a compacted file, and is proved again. */
-@Test
-void aLossInAnotherShardIsNoticedBesideIt() throws IOException {
-site.delete(Site.archive(4));
+    @Test
+    void aLossInAnotherShardIsNoticedBesideIt() throws IOException {
+        site.delete(Site.archive(4));
 
-assertRefused(site.check(0, null), Code.RELEASED_ROWS_AT_RISK);
-}
+        assertRefused(site.check(0, null), Code.RELEASED_ROWS_AT_RISK);
+    }
 
-@Test void aLostFileIsNoticed() throws IOException {
+    @Test
+    void aLostFileIsNoticed() throws IOException {
         site.delete(Site.archive(3));
 
         assertRefused(site.check(0, null), Code.RELEASED_ROWS_AT_RISK);

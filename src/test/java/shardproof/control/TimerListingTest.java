@@ -132,6 +132,47 @@ class TimerListingTest extends OnSite {
         }
     }
 
+    @Test
+    void theTimerLeavesNewFilesToAnotherRangesRun() throws Exception {
+        LongFunction<String> job = wave -> """
+                name: wave%1$d
+                columns: {id: int, body: string}
+                key: [id]
+                range: {column: id, from: %1$d, before: %2$d}
+                shards: {count: 1, column: id, rule: modulo}
+                source: {path: export%1$d/}
+                archive: {path: history/, live: true}
+                """.formatted(wave, wave + 10);
+        for (long wave : List.of(10L, 20L)) {
+            append(null, wave);
+            Inputs.writeParquet(site.path("export" + wave + "/part"), EditableTable.query(List.of(wave)), "");
+        }
+        Ledger ledger = new Ledger();
+        try (LocalLog log = LocalLog.open(site.path("ledger"), ledger);
+                ControlService control = ControlService.start(
+                        ledger, log, site.store, site.path("work") + "/", Duration.ofMillis(100))) {
+            Api api = new DirectApi(control, request -> request);
+            site.use(api);
+            try (var _ = Worker.start("test", api, site.store, site.path("spool"), 2)) {
+                site.verifyAs(job.apply(10));
+                var rounds = new AtomicInteger();
+                var duringRun = new AtomicInteger(-1);
+                site.store.always(Moment.BEFORE_LISTING, "/export10/", rounds::incrementAndGet);
+                site.store.once(Moment.BEFORE_LISTING, "/export20/", 1, () -> {
+                    int before = rounds.get();
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+                    duringRun.set(rounds.get() - before);
+                });
+                site.verifyAs(job.apply(20));
+
+                // One listing may have begun before the run.
+                assertThat(duringRun.get()).isBetween(0, 1);
+                append(null, 11);
+                Site.await(() -> ledger.state("wave10").shard(0).verdict() == VOID);
+            }
+        }
+    }
+
     private void append(@Nullable EditableTable table, long id) throws Exception {
         if (table != null) {
             table.append(List.of(id));

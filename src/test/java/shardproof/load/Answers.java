@@ -128,12 +128,14 @@ record Answers(
     }
 
     /** Every {@code parts}th page of a node. */
-List<Page> partOf(String node, int part, int parts) {
-List<Page> all = Objects.requireNonNull(pagesByNode.get(node), node);
-return IntStream.iterate(part, index -> index < all.size(), index -> index + parts).mapToObj(all::get).toList();
-}
+    List<Page> partOf(String node, int part, int parts) {
+        List<Page> all = Objects.requireNonNull(pagesByNode.get(node), node);
+        return IntStream.iterate(part, index -> index < all.size(), index -> index + parts)
+                .mapToObj(all::get)
+                .toList();
+    }
 
-static Digest digest(long count) {
+    static Digest digest(long count) {
         return new Digest(count, count * ~ODD + Math.multiplyHigh(count, ODD), count * ODD);
     }
 
@@ -238,8 +240,15 @@ static Digest digest(long count) {
                 new CustodyResult.Cuts(PageCuts.of(pagesOf(task.nodes()), task.least()).entrySet().stream()
                         .map(cut -> new CustodyResult.Cut(cut.getKey(), cut.getValue()))
                         .toList());
-            case CustodyTask.Remains task when task.archive() != null -> new CustodyResult.Recognized(List.of(), true, task.shardsByNode().values().stream().flatMap(List::stream).collect(Collectors.toSet()));
-case CustodyTask.Remains _ -> new CustodyResult.Recognized(List.of(), false);
+            case CustodyTask.Remains task
+            when task.archive() != null ->
+                new CustodyResult.Recognized(
+                        List.of(),
+                        true,
+                        task.shardsByNode().values().stream()
+                                .flatMap(List::stream)
+                                .collect(Collectors.toSet()));
+            case CustodyTask.Remains _ -> new CustodyResult.Recognized(List.of(), false);
             case CustodyTask.Recognize _,
                     CustodyTask.Renamed _,
                     CustodyTask.Unexplained _,

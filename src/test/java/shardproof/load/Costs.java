@@ -137,9 +137,10 @@ record Costs(Answers answers, double compression) {
                         nodes.workRequests() + pages.workRequests());
             }
             case ProbeTask.Expiry task -> {
-Cost pages = onPartOf(task.node(), task.part(), task.parts());
-yield pages.plus(new Cost(0, (double) new InputRequests(answers).aboutFiles(task).all() * REQUEST_CORE_SECONDS, 0));
-}
+                Cost pages = onPartOf(task.node(), task.part(), task.parts());
+                yield pages.plus(new Cost(
+                        0, (double) new InputRequests(answers).aboutFiles(task).all() * REQUEST_CORE_SECONDS, 0));
+            }
             case CustodyTask.Covered task -> onPages(task.pages(), task.now().size());
             case CustodyTask.CountDeletable task ->
                 onPages(task.pages(), task.now().size());

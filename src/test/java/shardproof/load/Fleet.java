@@ -1,6 +1,5 @@
 package shardproof.load;
 
-import shardproof.task.ProbeTask;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.AtomicLongMap;
@@ -31,6 +30,7 @@ import shardproof.task.Assignment;
 import shardproof.task.CompareTask;
 import shardproof.task.ListingResult;
 import shardproof.task.ListingTask;
+import shardproof.task.ProbeTask;
 import shardproof.task.Report;
 import shardproof.task.Result;
 import shardproof.task.ScanTask;
@@ -58,8 +58,8 @@ final class Fleet implements AutoCloseable {
     /** What their listings and probes would have asked of the input, by kind. */
     final AtomicLongMap<String> inputRequests = AtomicLongMap.create();
 
-/** The same for the HEADs of archive files. */
-private final AtomicLongMap<String> fileRequests = AtomicLongMap.create();
+    /** The same for the HEADs of archive files. */
+    private final AtomicLongMap<String> fileRequests = AtomicLongMap.create();
 
     /** The kinds of task that have run although their costs are not modelled. */
     final Set<String> uncharged = ConcurrentHashMap.newKeySet();
@@ -111,7 +111,10 @@ private final AtomicLongMap<String> fileRequests = AtomicLongMap.create();
                         finished,
                         "listing and probing requests",
                         inputRequests,
-                        "requests about single files", fileRequests, "requests to the work store", workRequests)
+                        "requests about single files",
+                        fileRequests,
+                        "requests to the work store",
+                        workRequests)
                 .forEach((what, byKind) -> {
                     String name = what + " for the " + step;
                     System.out.println(name + ": " + new TreeMap<>(byKind.asMap()));
@@ -145,13 +148,16 @@ private final AtomicLongMap<String> fileRequests = AtomicLongMap.create();
             uncharged.add(task.getClass().getSimpleName());
         }
         InputRequests.Count asked = new InputRequests(costs.answers()).of(task, result);
-double inputSeconds = (double) asked.inTurn() * Costs.REQUEST_SECONDS;
-if (task instanceof ProbeTask.Expiry question) {
-InputRequests.Count heads = new InputRequests(costs.answers()).aboutFiles(question);
-String job = question.archive() == null ? assignment.job() : question.archive().layout().name();
-inputSeconds += Math.max((double) heads.inTurn() * Costs.REQUEST_SECONDS, queueFor(job, (double) heads.all()));
-fileRequests.addAndGet(task.getClass().getSimpleName(), heads.all());
-}
+        double inputSeconds = (double) asked.inTurn() * Costs.REQUEST_SECONDS;
+        if (task instanceof ProbeTask.Expiry question) {
+            InputRequests.Count heads = new InputRequests(costs.answers()).aboutFiles(question);
+            String job = question.archive() == null
+                    ? assignment.job()
+                    : question.archive().layout().name();
+            inputSeconds +=
+                    Math.max((double) heads.inTurn() * Costs.REQUEST_SECONDS, queueFor(job, (double) heads.all()));
+            fileRequests.addAndGet(task.getClass().getSimpleName(), heads.all());
+        }
         double waitSeconds = Math.max(cost.waitSeconds(), queueFor(WORK_STORE, cost.workRequests() / workPrefixes));
         if (task instanceof ListingTask.ListFiles listing) {
             listings.add(listing.pass());

@@ -1,12 +1,12 @@
 package shardproof.load;
 
-import shardproof.job.Job;
-import shardproof.manifest.Page;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import shardproof.job.Job;
+import shardproof.manifest.Page;
 import shardproof.store.PathRange;
 import shardproof.task.CustodyTask;
 import shardproof.task.ListingResult;
@@ -57,18 +57,22 @@ record InputRequests(Answers answers) {
     }
 
     /** The HEADs that ask for encryption keys: two for each page, or one for each file of the shards. */
-Count aboutFiles(ProbeTask.Expiry task) {
-List<Page> pages = answers.partOf(task.node(), task.part(), task.parts());
-long files = pages.stream().mapToLong(page -> page.span().files()).sum();
-// A live archive's node has only the files of its shard.
-Job other = task.archive() == null ? null : task.archive().layout();
-boolean live = other == null ? answers.estate().live() : other.live();
-long ofShards = live ? files : files * task.shards().size() / (other == null ? answers.estate().shards() : other.shardCount());
-long requests = task.eachKey() ? ofShards : Math.min(ofShards, 2L * pages.size());
-return new Count(requests, Math.ceilDiv(requests, Costs.REQUESTS_AT_ONCE));
-}
+    Count aboutFiles(ProbeTask.Expiry task) {
+        List<Page> pages = answers.partOf(task.node(), task.part(), task.parts());
+        long files = pages.stream().mapToLong(page -> page.span().files()).sum();
+        // A live archive's node has only the files of its shard.
+        Job other = task.archive() == null ? null : task.archive().layout();
+        boolean live = other == null ? answers.estate().live() : other.live();
+        long ofShards = live
+                ? files
+                : files
+                        * task.shards().size()
+                        / (other == null ? answers.estate().shards() : other.shardCount());
+        long requests = task.eachKey() ? ofShards : Math.min(ofShards, 2L * pages.size());
+        return new Count(requests, Math.ceilDiv(requests, Costs.REQUESTS_AT_ONCE));
+    }
 
-private Count listing(ListingTask.ListFiles task, ListingResult.Listed listed) {
+    private Count listing(ListingTask.ListFiles task, ListingResult.Listed listed) {
         Estate.Side side = answers.estate().side(task.folder());
         PathRange range = task.range();
         Set<String> probed = new HashSet<>(foldersAround(task, range.after()));

@@ -1,6 +1,5 @@
 package shardproof.control.listing;
 
-import shardproof.control.tasks.Catalog;
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import java.util.Collection;
@@ -19,6 +18,7 @@ import shardproof.common.Refusal;
 import shardproof.control.runtime.Appender;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailures;
+import shardproof.control.tasks.Catalog;
 import shardproof.control.tasks.ScanCache;
 import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
@@ -220,7 +220,10 @@ public final class Findings {
 
     private List<String> keptScans(
             JobState job, Collection<Span> spans, BiPredicate<String, ScanResult.Scanned> which) {
-        return Catalog.of(session.ledger, job).overlapping(spans).entries().stream().filter(each -> which.test(each.id(), each.scan())).map(Catalog.Entry::id).toList();
+        return Catalog.of(session.ledger, job).overlapping(spans).entries().stream()
+                .filter(each -> which.test(each.id(), each.scan()))
+                .map(Catalog.Entry::id)
+                .toList();
     }
 
     private CompletableFuture<Void> forget(JobState job, List<String> scans) {

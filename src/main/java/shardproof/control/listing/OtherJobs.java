@@ -1,6 +1,5 @@
 package shardproof.control.listing;
 
-import shardproof.control.tasks.Catalog;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailures;
+import shardproof.control.tasks.Catalog;
 import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
 import shardproof.job.Layout;
@@ -97,8 +97,8 @@ public final class OtherJobs {
                 .filter(files -> !sharer.byPathAlone() || files.chunk().owner() == FileRole.ARCHIVE)
                 .sorted(Comparator.comparing(files -> files.chunk().span().first()))
                 .toList();
-Catalog catalog = Catalog.of(session.ledger, other);
-int pages = pagesOf(catalog.entries()).size();
+        Catalog catalog = Catalog.of(session.ledger, other);
+        int pages = pagesOf(catalog.entries()).size();
         // A verdict can outlast its scans, as after a restore.
         List<String> nodes = other.standing().stream()
                 .filter(basis -> basis.archivePages() > pages)
@@ -108,26 +108,32 @@ int pages = pagesOf(catalog.entries()).size();
         Set<String> own =
                 reads.stream().map(Task.Files::page).filter(Objects::nonNull).collect(Collectors.toSet());
         Catalog differing = catalog.filter(each -> !own.contains(each.scan().page()));
-if (differing.entries().isEmpty() && nodes.isEmpty()) {
+        if (differing.entries().isEmpty() && nodes.isEmpty()) {
             return CompletableFuture.completedFuture(true);
         }
-        
+
         return Futures.each(
                         batches(reads),
                         batch -> TaskFailures.succeeds(session.run(new ManifestTask.CrossCheck(
                                         batch,
                                         other.context().id(),
-                                        pagesOf(sharer.byPathAlone() ? differing.near(Lists.transform(batch, files -> files.chunk().span())) : differing.entries()),
+                                        pagesOf(
+                                                sharer.byPathAlone()
+                                                        ? differing.near(Lists.transform(
+                                                                batch,
+                                                                files -> files.chunk()
+                                                                        .span()))
+                                                        : differing.entries()),
                                         nodes))
                                 .thenCompose(found -> Findings.reportContradiction(session, other, found))))
                 .thenApply(compared -> !compared.contains(false));
     }
 
     private static List<Page> pagesOf(List<Catalog.Entry> entries) {
-return entries.stream().map(Catalog.Entry::page).distinct().toList();
-}
+        return entries.stream().map(Catalog.Entry::page).distinct().toList();
+    }
 
-private static List<List<Task.Files>> batches(List<Task.Files> reads) {
+    private static List<List<Task.Files>> batches(List<Task.Files> reads) {
         List<List<Task.Files>> batches = new ArrayList<>();
         int room = 0;
         for (Task.Files files : reads) {

@@ -46,7 +46,7 @@ public record ReleasedFingerprints(Session session, int shard, Decision.Source s
     }
 
     /** Commits the parts that the ledger lacks, which takes their pages of the manifest. So many {@code shards} do this at once. */
-CompletableFuture<Void> fingerprintFiles(int shards) {
+    CompletableFuture<Void> fingerprintFiles(int shards) {
         List<List<Page>> missing =
                 parts().stream().filter(pages -> kept(pages) == null).toList();
         int atOnce = Math.max(1, PARTS_AT_ONCE / shards);

@@ -80,7 +80,7 @@ public final class ReleasedShard {
     }
 
     /** Commits what must be in the ledger before {@code source} is released, as one of so many {@code shards}. */
-public static CompletableFuture<Void> prepare(Session session, int shard, Decision.Source source, int shards) {
+    public static CompletableFuture<Void> prepare(Session session, int shard, Decision.Source source, int shards) {
         // A source that is released already needs nothing more: its fingerprints may have gone with its files.
         return session.state().shard(shard).hasReleased(source)
                 ? Futures.done()
@@ -91,7 +91,8 @@ public static CompletableFuture<Void> prepare(Session session, int shard, Decisi
     public CompletableFuture<Void> catchUp() {
         return !listing.sourcesListed() || Long.valueOf(0).equals(state.dataFiles())
                 ? Futures.done()
-                : TaskFailures.succeeds(fingerprints.fingerprintFiles(session.job.shardCount())).thenRun(() -> {});
+                : TaskFailures.succeeds(fingerprints.fingerprintFiles(session.job.shardCount()))
+                        .thenRun(() -> {});
     }
 
     /**

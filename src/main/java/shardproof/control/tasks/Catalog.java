@@ -66,7 +66,10 @@ public final class Catalog {
                         && each.id().equals(ScanCache.keptId(reading, each.scan()))
                         && each.scan().otherContent() == null
                         && (each.scan().unmappedRows() == null
-                                || each.scan().unmappedRows().map().equals(job.job().mapSha256())))
+                                || each.scan()
+                                        .unmappedRows()
+                                        .map()
+                                        .equals(job.job().mapSha256())))
                 .sorted(Comparator.comparing(each -> each.segment().span().first(), PathRange.BYTE_ORDER))
                 .toList());
     }
@@ -80,10 +83,10 @@ public final class Catalog {
     }
 
     public long files() {
-return entries.stream().mapToLong(each -> each.segment().span().files()).sum();
-}
+        return entries.stream().mapToLong(each -> each.segment().span().files()).sum();
+    }
 
-/** Those that may have a path of the range, in whichever order a store lists. */
+    /** Those that may have a path of the range, in whichever order a store lists. */
     public List<Segment> in(PathRange range) {
         return entries.stream()
                 .map(Entry::segment)

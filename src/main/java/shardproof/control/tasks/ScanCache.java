@@ -223,8 +223,11 @@ public final class ScanCache {
     /** Forgets the archive's scans that a {@link RereadRule} chooses, so that the next round reads their files. */
     public CompletableFuture<Void> reread(double share, Instant since) {
         return session.settle().thenCompose(settled -> {
-Catalog current = Catalog.of(session.ledger, state).filter(each -> isCurrent(each.id(), each.scan()));
-List<RereadRule.Read> reads = current.entries().stream().map(each -> new RereadRule.Read(each.id(), each.scan().chunk().bytes(), each.readAtMillis())).toList();
+            Catalog current = Catalog.of(session.ledger, state).filter(each -> isCurrent(each.id(), each.scan()));
+            List<RereadRule.Read> reads = current.entries().stream()
+                    .map(each ->
+                            new RereadRule.Read(each.id(), each.scan().chunk().bytes(), each.readAtMillis()))
+                    .toList();
             Instant now = Instant.parse(session.environment.stamp("").at());
             List<String> due = RereadRule.due(reads, share, since.toEpochMilli(), now.toEpochMilli());
             Set<String> forgotten = Set.copyOf(due);
@@ -236,7 +239,10 @@ List<RereadRule.Read> reads = current.entries().stream().map(each -> new RereadR
                                     .filter(flight -> flight.chunk.owner() == FileRole.ARCHIVE)
                                     .mapToLong(flight -> flight.readAtMillis))
                     .reduce(since.toEpochMilli(), Math::min);
-            current.filter(each -> forgotten.contains(each.id())).entries().forEach(each -> rereadPages.put(each.segment().span().first(), each.scan().page()));
+            current.filter(each -> forgotten.contains(each.id()))
+                    .entries()
+                    .forEach(each -> rereadPages.put(
+                            each.segment().span().first(), each.scan().page()));
             return session.commit(due, part -> new TaskCommand.Forget(session.job.name(), part, List.of()));
         });
     }

@@ -65,10 +65,10 @@ final class SkipOffers {
 
     private record Known(Believed of, Catalog.Entry entry) {}
 
-/** {@code work} is held so that the ledger need not load it again for each look at a scan. */
-private record Believed(String job, Catalog catalog, FinishedWork work) {}
+    /** {@code work} is held so that the ledger need not load it again for each look at a scan. */
+    private record Believed(String job, Catalog catalog, FinishedWork work) {}
 
-private record Index(ExtentStamp stamp, List<Believed> byJob) {}
+    private record Index(ExtentStamp stamp, List<Believed> byJob) {}
 
     /** {@code own} is the job as its session began. */
     SkipOffers(Ledger ledger, JobState own) {
@@ -94,7 +94,9 @@ private record Index(ExtentStamp stamp, List<Believed> byJob) {}
                 index.stamp(),
                 index.byJob().stream()
                         .filter(_ -> skips)
-                        .flatMap(job -> job.catalog().near(List.of(chunk.span())).stream().limit(MOST_SCANS_A_JOB).map(entry -> new Known(job, entry)))
+                        .flatMap(job -> job.catalog().near(List.of(chunk.span())).stream()
+                                .limit(MOST_SCANS_A_JOB)
+                                .map(entry -> new Known(job, entry)))
                         .toList());
     }
 
@@ -148,7 +150,14 @@ private record Index(ExtentStamp stamp, List<Believed> byJob) {}
         String name = job.job().name();
         FinishedWork work = ledger.loadWork(name);
         Set<Chunk> listed = job.doubt() == null ? null : Set.copyOf(ledger.chunks(name));
-        return new Believed(name, Catalog.of(ledger, job).filter(each -> each.whole() && SkipRule.believes(stamp, each.scan(), reading) && (listed == null || listed.contains(each.scan().chunk()))), work);
+        return new Believed(
+                name,
+                Catalog.of(ledger, job)
+                        .filter(each -> each.whole()
+                                && SkipRule.believes(stamp, each.scan(), reading)
+                                && (listed == null
+                                        || listed.contains(each.scan().chunk()))),
+                work);
     }
 
     private boolean isOwn(JobState job) {

@@ -1,15 +1,14 @@
 package shardproof.worker.custody;
 
-import com.google.common.collect.Iterables;
-import java.util.function.Function;
-import java.util.ArrayList;
 import static shardproof.worker.custody.ArchiveProbes.ask;
 import static shardproof.worker.custody.ArchiveProbes.refuse;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
@@ -52,9 +52,9 @@ import shardproof.workstore.ReadAhead;
  */
 final class ExpirySearch {
     /** The pages of so many files are held and asked about together. */
-private static final int FILES_AT_ONCE = 40_000;
+    private static final int FILES_AT_ONCE = 40_000;
 
-private final Store store;
+    private final Store store;
     private final String archive;
     private final TaskContext context;
     private final Map<Integer, ProbeResult.Expiring> first = new TreeMap<>();
@@ -175,10 +175,16 @@ private final Store store;
         Set<Integer> shards = Set.copyOf(task.shards());
         for (List<Page> batch : SameFiles.batches(own, FILES_AT_ONCE)) {
             List<List<FileEntry>> byPage = new ArrayList<>();
-            evidence.readAhead().forEach(batch, page -> 0, page -> FileEntry.parsePage(evidence.get(page.sha256())).stream()
-                    .filter(entry -> entry.rows() > 0)
-                    .filter(entry -> entry.shard() == FileEntry.ANY_SHARD || shards.contains(entry.shard()))
-                    .toList(), (_, files) -> byPage.add(files));
+            evidence.readAhead()
+                    .forEach(
+                            batch,
+                            page -> 0,
+                            page -> FileEntry.parsePage(evidence.get(page.sha256())).stream()
+                                    .filter(entry -> entry.rows() > 0)
+                                    .filter(entry ->
+                                            entry.shard() == FileEntry.ANY_SHARD || shards.contains(entry.shard()))
+                                    .toList(),
+                            (_, files) -> byPage.add(files));
             askOfPages(byPage, retention, task.eachKey());
         }
         if (task.part() == 0) {
@@ -216,9 +222,14 @@ private final Store store;
             file.getKey().learn(file.getValue());
             return null;
         };
-        ReadAhead.forPath(archive).forEach(
-            pages.stream().flatMap(page -> chosen.apply(page).stream().map(entry -> Map.entry(page, entry))).toList(),
-            _ -> 0, file -> tell(forKey, file), (file, told) -> keep(file.getValue(), told));
+        ReadAhead.forPath(archive)
+                .forEach(
+                        pages.stream()
+                                .flatMap(page -> chosen.apply(page).stream().map(entry -> Map.entry(page, entry)))
+                                .toList(),
+                        _ -> 0,
+                        file -> tell(forKey, file),
+                        (file, told) -> keep(file.getValue(), told));
     }
 
     /** Every shard's rows need a table's metadata and delete files. One that is gone may only have been superseded. */

@@ -33,8 +33,8 @@ import shardproof.worker.runtime.TaskContext;
 final class PickedRows implements AutoCloseable {
     private static final int PAGE_FILES = 4096;
 
-/** About what a file takes while its page is written. */
-private static final int LINE_BYTES = 1000;
+    /** About what a file takes while its page is written. */
+    private static final int LINE_BYTES = 1000;
 
     private final TaskContext context;
 
@@ -109,11 +109,17 @@ private static final int LINE_BYTES = 1000;
     /** {@code files} are all that were offered, in the order of their listing. */
     ProofSums result(List<StoredFile> files) throws IOException {
         List<Page> pages = new ArrayList<>();
-context.evidence.readAhead().forEach(
- Lists.partition(files.stream().filter(holding::containsKey).toList(), PAGE_FILES),
- part -> (long) part.size() * LINE_BYTES,
- part -> new Page(context.evidence.put(FileEntry.page(Lists.transform(part, holding::get))), Span.of(part)),
- (_, page) -> pages.add(page));
+        context.evidence
+                .readAhead()
+                .forEach(
+                        Lists.partition(
+                                files.stream().filter(holding::containsKey).toList(), PAGE_FILES),
+                        part -> (long) part.size() * LINE_BYTES,
+                        part -> new Page(
+                                context.evidence.put(FileEntry.page(
+                                        part.stream().map(holding::get).toList())),
+                                Span.of(part)),
+                        (_, page) -> pages.add(page));
         return new ProofSums(rows, misplaced, pages);
     }
 

@@ -1,17 +1,16 @@
 package shardproof.worker.custody;
 
-import com.google.common.collect.Sets;
-import com.google.common.primitives.Longs;
-import java.util.stream.Collectors;
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.slf4j.LoggerFactory;
 import shardproof.common.Code;
@@ -47,7 +47,8 @@ record RemainingFiles(TaskContext context, Manifests manifests) {
     /** The files that one listing has to show. */
     private static final class Wanted {
         /** By the shards whose rows the files may hold. */
-final Map<Set<Integer>, LongStream.Builder> marks = new HashMap<>();
+        final Map<Set<Integer>, LongStream.Builder> marks = new HashMap<>();
+
         final List<String> somePaths = new ArrayList<>();
 
         /** Whether some store would show one of them in a neighbouring range. */
@@ -72,12 +73,16 @@ final Map<Set<Integer>, LongStream.Builder> marks = new HashMap<>();
                                 .addAll(requireNonNull(task.shardsByNode().get(node)));
                     }
                 });
-        Set<Integer> asked = task.shardsByNode().values().stream().flatMap(List::stream).collect(Collectors.toSet());
+        Set<Integer> asked =
+                task.shardsByNode().values().stream().flatMap(List::stream).collect(Collectors.toSet());
         Set<Integer> lacking = new HashSet<>();
-        for (List<Page> pages : SameFiles.batches(List.copyOf(shardsByPage.keySet()), context.budgetBytes / FILE_BYTES)) {
+        for (List<Page> pages :
+                SameFiles.batches(List.copyOf(shardsByPage.keySet()), context.budgetBytes / FILE_BYTES)) {
             Optional<Set<Integer>> found = lacking(task, read(pages, shardsByPage, task.range()));
             found.ifPresent(lacking::addAll);
-if (found.isEmpty() || (!lacking.isEmpty() && lacking.containsAll(asked))) { return new CustodyResult.Recognized(List.of(), false); }
+            if (found.isEmpty() || (!lacking.isEmpty() && lacking.containsAll(asked))) {
+                return new CustodyResult.Recognized(List.of(), false);
+            }
         }
         return new CustodyResult.Recognized(List.of(), lacking.isEmpty(), Set.copyOf(Sets.difference(asked, lacking)));
     }
@@ -96,10 +101,15 @@ if (found.isEmpty() || (!lacking.isEmpty() && lacking.containsAll(asked))) { ret
         manifests.readAhead(pages, Page::span, page -> manifests.page(page.sha256()), (page, entries) -> {
             Set<Integer> shards = requireNonNull(shardsByPage.get(page));
             Map<Integer, LongStream.Builder> byShard = new HashMap<>();
-for (FileEntry entry : entries) {
+            for (FileEntry entry : entries) {
                 if (entry.rows() > 0 && shards.contains(entry.shard()) && range.mayHold(entry.path())) {
                     long mark = FileIdentities.listed(entry.file());
-                    byShard.computeIfAbsent(entry.shard(), shard -> wanted.marks.computeIfAbsent(shard == FileEntry.ANY_SHARD ? shards : Set.of(shard), _ -> LongStream.builder())).add(mark);
+                    byShard.computeIfAbsent(
+                                    entry.shard(),
+                                    shard -> wanted.marks.computeIfAbsent(
+                                            shard == FileEntry.ANY_SHARD ? shards : Set.of(shard),
+                                            _ -> LongStream.builder()))
+                            .add(mark);
                     wanted.mayLieOutside |= !range.surelyHolds(entry.path());
                     // Every so many files would be the same few places in each shard's pages.
                     if (mark % step == 0) {
@@ -112,12 +122,12 @@ for (FileEntry entry : entries) {
     }
 
     /** The shards of which a file is not listed. Absent if an archive cannot be listed at all. */
-private Optional<Set<Integer>> lacking(CustodyTask.Remains task, Wanted wanted) throws IOException {
-Map<Set<Integer>, long[]> byShards = new HashMap<>();
-wanted.marks.forEach((shards, each) -> byShards.put(shards, each.build().toArray()));
-wanted.marks.clear();
-long[] marks = Longs.concat(byShards.values().toArray(long[][]::new));
-Arrays.sort(marks);
+    private Optional<Set<Integer>> lacking(CustodyTask.Remains task, Wanted wanted) throws IOException {
+        Map<Set<Integer>, long[]> byShards = new HashMap<>();
+        wanted.marks.forEach((shards, each) -> byShards.put(shards, each.build().toArray()));
+        wanted.marks.clear();
+        long[] marks = Longs.concat(byShards.values().toArray(long[][]::new));
+        Arrays.sort(marks);
         BitSet found = new BitSet();
         Consumer<StoredFile> visitor = file -> {
             int index = Arrays.binarySearch(marks, FileIdentities.listed(file));
@@ -134,12 +144,14 @@ Arrays.sort(marks);
                 throw e;
             }
             LoggerFactory.getLogger(RemainingFiles.class).debug("Another job's archive cannot be listed", e);
-return Optional.empty();
+            return Optional.empty();
         }
         // Two manifests may list one file.
         return Optional.of(byShards.entrySet().stream()
-.filter(each -> !Arrays.stream(each.getValue()).allMatch(mark -> found.get(Arrays.binarySearch(marks, mark))))
-.flatMap(each -> each.getKey().stream()).collect(Collectors.toSet()));
+                .filter(each ->
+                        !Arrays.stream(each.getValue()).allMatch(mark -> found.get(Arrays.binarySearch(marks, mark))))
+                .flatMap(each -> each.getKey().stream())
+                .collect(Collectors.toSet()));
     }
 
     private void list(CustodyTask.Remains task, Wanted wanted, Consumer<StoredFile> visitor) throws IOException {

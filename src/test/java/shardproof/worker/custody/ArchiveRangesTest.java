@@ -1,6 +1,5 @@
 package shardproof.worker.custody;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Reply;
 import shardproof.format.Meanings;
@@ -105,25 +105,34 @@ class ArchiveRangesTest {
     }
 
     /** The first three files have rows of shard 0, of shard 1, and of any. */
-@ParameterizedTest
-@CsvSource({"0, [1]", "1, [0]", "2, []"})
-void aChangedFileLeavesOnlyTheOtherShardsWhole(int changed, String whole) throws IOException {
-List<FileEntry> entries = new ArrayList<>();
-for (int shard : List.of(0, 1, FileEntry.ANY_SHARD)) {
-StoredFile file = files.get(entries.size());
-entries.add(new FileEntry(entries.size() == changed ? new StoredFile(file.path(), 1, "old", true) : file, "0".repeat(64), 1, shard));
-}
-var page = new Page(context.evidence.put(FileEntry.page(entries)), Span.of(Lists.transform(entries, FileEntry::file)));
-String node = context.evidence.put(new Node(Map.of(), List.of(page)).bytes());
-var task = new CustodyTask.Remains(new TreeMap<>(Map.of(node, List.of(0, 1))), archive + "/", Map.of(), job, List.of());
+    @ParameterizedTest
+    @CsvSource({"0, [1]", "1, [0]", "2, []"})
+    void aChangedFileLeavesOnlyTheOtherShardsWhole(int changed, String whole) throws IOException {
+        List<FileEntry> entries = new ArrayList<>();
+        for (int shard : List.of(0, 1, FileEntry.ANY_SHARD)) {
+            StoredFile file = files.get(entries.size());
+            entries.add(new FileEntry(
+                    entries.size() == changed ? new StoredFile(file.path(), 1, "old", true) : file,
+                    "0".repeat(64),
+                    1,
+                    shard));
+        }
+        var page = new Page(
+                context.evidence.put(FileEntry.page(entries)), Span.of(Lists.transform(entries, FileEntry::file)));
+        String node = context.evidence.put(new Node(Map.of(), List.of(page)).bytes());
+        var task = new CustodyTask.Remains(
+                new TreeMap<>(Map.of(node, List.of(0, 1))), archive + "/", Map.of(), job, List.of());
 
-CustodyResult.Recognized found = new RemainingFiles(context, new Manifests(context, context.newStores().scratch())).run(task);
+        CustodyResult.Recognized found = new RemainingFiles(
+                        context, new Manifests(context, context.newStores().scratch()))
+                .run(task);
 
-assertThat(found.all()).isFalse();
-assertThat(found.wholeShards()).hasToString(whole);
-}
+        assertThat(found.all()).isFalse();
+        assertThat(found.wholeShards()).hasToString(whole);
+    }
 
-@Test void eachFileIsSummedOnce() throws IOException {
+    @Test
+    void eachFileIsSummedOnce() throws IOException {
         Digest all = sum(PathRange.ALL).rowsOf(0);
 
         assertThat(all.count()).isEqualTo(NAMES.size());

@@ -1,11 +1,11 @@
 package shardproof.control.custody.proof;
 
-import com.google.common.collect.Sets;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -63,9 +63,9 @@ record ListedFiles(
     private static final long PART_ROWS = 20_000_000;
 
     /** One task goes through the segments of about so many files. */
-private static final int CATALOG_FILES = 50_000;
+    private static final int CATALOG_FILES = 50_000;
 
-private static final int MOST_PARTS = 64;
+    private static final int MOST_PARTS = 64;
 
     /** Fewer pages are too few files to be worth a task that cuts them. */
     private static final int LEAST_CUT_PAGES = 64;
@@ -90,8 +90,17 @@ private static final int MOST_PARTS = 64;
                                 cut -> look.run(
                                         new CustodyTask.Remains(
                                                 shardsByNode, folder(), layout.profiles(), layout, places, cut.range()),
-                                        first -> !first.wholeShards().isEmpty(), (first, second) -> new CustodyResult.Recognized(List.of(), first.all() && second.all(), Set.copyOf(Sets.intersection(first.wholeShards(), second.wholeShards()))))))
-                        .thenApply(found -> known.stream().filter(record -> found.stream().allMatch(range -> range.wholeShards().contains(record.shard()))).map(Provable::id).collect(Collectors.toSet())),
+                                        first -> !first.wholeShards().isEmpty(),
+                                        (first, second) -> new CustodyResult.Recognized(
+                                                List.of(),
+                                                first.all() && second.all(),
+                                                Set.copyOf(Sets.intersection(
+                                                        first.wholeShards(), second.wholeShards()))))))
+                        .thenApply(found -> known.stream()
+                                .filter(record -> found.stream()
+                                        .allMatch(range -> range.wholeShards().contains(record.shard())))
+                                .map(Provable::id)
+                                .collect(Collectors.toSet())),
                 Set.of());
     }
 
@@ -131,7 +140,8 @@ private static final int MOST_PARTS = 64;
                         range -> new ProofTask.Known(
                                 allProved || proofs.size() > 1 ? proofs : List.of(),
                                 lastRead != null ? lastRead : Iterables.getFirst(proofs, null),
-                                catalog.in(range)), catalog.files()))
+                                catalog.in(range)),
+                        catalog.files()))
                 .exceptionallyCompose(failure -> TaskFailures.ignore(
                         lastRead == null && proofs.isEmpty()
                                 ? CompletableFuture.failedFuture(failure)
@@ -163,8 +173,8 @@ private static final int MOST_PARTS = 64;
         int least = Math.clamp(rows / PART_ROWS, 1, MOST_PARTS);
         List<Integer> shards = SearchedFiles.shardsOf(records);
         // The rows of one shard may be few, and still lie among all files.
-return cut(records, Math.clamp(knownFiles / CATALOG_FILES, least, MOST_PARTS))
-.thenCompose(cuts -> Futures.each(cuts, cut -> {
+        return cut(records, Math.clamp(knownFiles / CATALOG_FILES, least, MOST_PARTS))
+                .thenCompose(cuts -> Futures.each(cuts, cut -> {
                     ProofTask.Known inRange = known.apply(cut.range());
                     // Each part lists the whole range, so one has several only if it could not be cut.
                     int parts = Math.clamp(

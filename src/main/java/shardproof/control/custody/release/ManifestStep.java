@@ -73,7 +73,11 @@ final class ManifestStep {
 
     private CompletableFuture<Boolean> prepare(int shard) {
         return TaskFailures.ifLost(
-                ReleasedShard.prepare(session, shard, candidates.standing(shard).source(), candidates.request.claims().size())
+                ReleasedShard.prepare(
+                                session,
+                                shard,
+                                candidates.standing(shard).source(),
+                                candidates.request.claims().size())
                         .thenApply(done -> true),
                 () -> completedFuture(false));
     }
