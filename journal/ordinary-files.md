@@ -41,6 +41,10 @@ Reads alone were too little to ask. A later trial of deletions showed that UUIDs
 | The judge compares first, and applies the objection last. | Joining only plain shards was simpler. But a top-up beside an unsound file would then have had its released rows called extra. |
 | Only `read-back` and `path-hidden` let keys be listed. | Under the other deferred faults the rows themselves are in doubt. A table's dead file in a plain folder would be listed as duplicates, and a repair by that list would damage the table. |
 
+A second look at the other deferred faults left them without keys. Under `file-damaged`, the footer leaves out pages whose rows were not decoded. Under `value-invalid`, a value was read
+only as an earlier release guessed it, for the sake of audits. Under `table-format`, nothing says which files count. Under `path-unmatched`, a row is inside the range for an engine and outside
+it for us. That look also found a flaw: a scan reported only its first ten deferred faults, so ten hidden paths could conceal one of these, and keys were listed after all. The first of each code is now kept.
+
 ## Still refused, although the rule could be read to pass it
 
 - A table that an engine cannot open, such as one with a negative decimal as a Delta partition. The failure is loud, but the table is then of no use to that engine, and `notReadBy` lifts the refusal.

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
@@ -44,7 +45,7 @@ final class DatabaseTrial {
     private final Problems problems;
     private final List<String> notes;
     private final Map<String, Double> secondsByServer = new HashMap<>();
-    private final SharedTables sharedTables = new SharedTables();
+    private final Map<Integer, String> tablesByShard = new TreeMap<>();
     private long rows;
     private long bytes;
 
@@ -95,8 +96,10 @@ final class DatabaseTrial {
             }
             DatabaseTable table = selection.table();
             if (ShardScheme.originOf(job, shard) != null) {
-                Optional.ofNullable(sharedTables.refusal(
+                Optional.ofNullable(SharedTables.identityOf(
                                 job, shard, table, database.origin(table), database.position(table)))
+                        .ifPresent(identity -> tablesByShard.put(shard, identity));
+                Optional.ofNullable(SharedTables.refusal(tablesByShard, shard, table))
                         .ifPresent(shared -> problems.add(shared.code(), shared.reason()));
             }
             var first = new SliceRows(database, selection, database.firstSlice(selection, SAMPLE_ROWS));

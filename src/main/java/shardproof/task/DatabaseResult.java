@@ -66,6 +66,15 @@ public sealed interface DatabaseResult extends Result {
             @Nullable Refusal refusal,
             @Nullable Digest rows) implements DatabaseResult {}
 
+    /**
+     * The table to which a shard's address has last led. The ledger keeps it under the rule {@code origin}.
+     *
+     * @param revision of the job, whose address for the shard may have been another than the caller's
+     * @param identity see {@link shardproof.input.database.SharedTables#identityOf}
+     */
+    @JsonTypeName("table-reached")
+    record TableReached(String address, String revision, String identity) implements DatabaseResult {}
+
     /** Names in the evidence. */
     @JsonTypeName("slices-saved")
     record SlicesSaved(String slices, @Nullable String script) implements DatabaseResult {}

@@ -87,7 +87,7 @@ public final class TableRead {
      * finds nothing once the user has lost that schema, or has another search path.
      */
     public CompletableFuture<DatabaseResult.TableCount> count(@Nullable TableContent earlier) {
-        return session.run(count).thenApply(this::requireOwn).exceptionallyCompose(failure -> {
+        return session.run(count).thenCompose(this::requireOwn).exceptionallyCompose(failure -> {
             if (earlier == null || refusalOf(failure).code() != Code.SOURCE_ABSENT) {
                 return CompletableFuture.failedFuture(failure);
             }
@@ -107,10 +107,8 @@ public final class TableRead {
         });
     }
 
-    private DatabaseResult.TableCount requireOwn(DatabaseResult.TableCount found) {
-        require(session.sharedTables.refusal(
-                session.job, count.shard(), found.selection().table(), found.origin(), found.server()));
-        return found;
+    private CompletableFuture<DatabaseResult.TableCount> requireOwn(DatabaseResult.TableCount found) {
+        return new ReachedTables(session).requireOwn(count, found).thenApply(own -> found);
     }
 
     /** All that it finds comes from one table on one server, which is that of its count. */

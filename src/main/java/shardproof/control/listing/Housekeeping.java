@@ -153,6 +153,7 @@ public final class Housekeeping {
         List<String> unused = results.entrySet().stream()
                 .filter(entry -> !spared.contains(entry.getKey()))
                 .filter(entry -> !(entry.getValue().result() instanceof DatabaseResult.Surveyed))
+                .filter(entry -> !(entry.getValue().result() instanceof DatabaseResult.TableReached))
                 .filter(entry -> !(entry.getValue().result() instanceof ListingResult.Planned))
                 .filter(entry -> entry.getValue().result() instanceof ScanResult.ScanOutcome kept
                         ? !chunks.contains(kept.scan().chunk()) || isSuperseded(entry.getKey(), kept)

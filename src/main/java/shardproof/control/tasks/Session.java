@@ -25,7 +25,6 @@ import shardproof.control.runtime.ScratchLeases;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.runtime.Turns;
 import shardproof.control.schedule.Scheduler;
-import shardproof.input.database.SharedTables;
 import shardproof.job.Job;
 import shardproof.ledger.Command;
 import shardproof.ledger.Entry;
@@ -65,7 +64,7 @@ public final class Session {
     public final ScanCache scans;
     public final Disputes disputes = new Disputes(this);
     public final JobPlaces places;
-    public final SharedTables sharedTables = new SharedTables();
+
     public final ManifestSample manifests = new ManifestSample(this);
     public final NodeInspections inspections = new NodeInspections(this::run);
 

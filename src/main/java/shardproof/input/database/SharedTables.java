@@ -1,10 +1,9 @@
 package shardproof.input.database;
 
-import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
+import shardproof.common.Json;
 import shardproof.common.Refusal;
 import shardproof.job.Job;
 import shardproof.job.ShardScheme;
@@ -14,22 +13,25 @@ import shardproof.job.ShardScheme;
  * themselves show that.
  */
 public final class SharedTables {
-    private final Map<Integer, List<String>> tablesByShard = new TreeMap<>();
+    private SharedTables() {}
 
     /**
-     * Notes the table that a shard has reached, and refuses it if another shard has last reached the same.
+     * Names the table that a shard has reached; null if that need not or cannot be held against the others.
      *
      * @param origin see {@link Database#origin}
      */
-    public @Nullable Refusal refusal(Job job, int shard, DatabaseTable table, String origin, ServerPosition server) {
+    public static @Nullable String identityOf(
+            Job job, int shard, DatabaseTable table, String origin, ServerPosition server) {
         // The standbys of two shards that were split from one server have the same origin.
-        if (ShardScheme.originOf(job, shard) == null || server.readOnly()) {
-            return null;
-        }
-        List<String> own = List.of(origin, table.qualifiedName());
-        tablesByShard.put(shard, own);
-        return tablesByShard.entrySet().stream()
-                .filter(other -> other.getKey() != shard && other.getValue().equals(own))
+        return ShardScheme.originOf(job, shard) == null || server.readOnly()
+                ? null
+                : Json.sha256(origin, table.qualifiedName());
+    }
+
+    /** Null unless another shard has the identity that this one has in {@code byShard}. */
+    public static @Nullable Refusal refusal(Map<Integer, String> byShard, int shard, DatabaseTable table) {
+        return byShard.entrySet().stream()
+                .filter(other -> other.getKey() != shard && other.getValue().equals(byShard.get(shard)))
                 .findFirst()
                 .map(other -> new Refusal(
                         Code.DATABASE_UNSUPPORTED,

@@ -4,8 +4,10 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
@@ -68,10 +70,12 @@ final class ScanFaults {
                 : new ScanResult.Partial(scanned, faults, List.copyOf(unmapped.values()));
     }
 
-    /** The first few deferred faults, and each later one that concerns a shard which those leave out. */
+    /** The first few deferred faults, and each later one that concerns a shard which those leave out. So is the first of
+     * each code, since that decides whether keys may be listed. */
     static List<ScanResult.Deferred> deferred(List<ScannedFile> all, int shardCount) {
         List<ScanResult.Deferred> chosen = new ArrayList<>();
         BitSet covered = new BitSet();
+        Set<Code> codes = EnumSet.noneOf(Code.class);
         for (ScannedFile file : all) {
             Refusal fault = file.record().deferredFault();
             if (fault != null) {
@@ -83,7 +87,7 @@ final class ScanFaults {
                 } else {
                     shards.forEach(covered::set);
                 }
-                if (chosen.size() < MAX_DEFERRED_FAULTS || covered.cardinality() > before) {
+                if (codes.add(fault.code()) || chosen.size() < MAX_DEFERRED_FAULTS || covered.cardinality() > before) {
                     chosen.add(new ScanResult.Deferred(fault, shards));
                 }
             }

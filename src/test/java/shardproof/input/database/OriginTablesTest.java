@@ -71,6 +71,19 @@ class OriginTablesTest extends OnNotes {
                         shard -> assertThat(shard.path("reason").asString("")).contains("lead to one table"));
     }
 
+    @Test
+    void soTheyAreIfSeparateCommandsMeetThemUntilTheJobIsMended() throws Exception {
+        String source =
+                "shards: {0: {database: '%s', table: comments0}, 1: {database: '%1$s', table: public.comments%s}}";
+        describeComments(source.formatted(address(), 0));
+        run("verify", jobFile, "--shards", 0).expect(0);
+
+        assertThat(run("verify", jobFile, "--shards", 1).expect(3).out()).contains("lead to one table");
+
+        describeComments(source.formatted(address(), 1));
+        run("verify", jobFile).expect(0);
+    }
+
     private void addComments(int shard, String file, int first, int last) throws Exception {
         String query = "SELECT n AS id, 'comment ' || n || ' of %d' AS body FROM generate_series(%d, %d) AS ids(n)"
                 .formatted(shard, first, last);
