@@ -193,11 +193,12 @@ final class CustodyView {
 
     /**
      * Whether a later run has found every release, and no row that it has not verified. That run went by the audit's own reads or
-     * by later ones, unless the audit had another job file.
+     * by later ones, unless the audit had another job file. Its verdict must stand, since a revocation may have voided it.
      */
     private boolean isMendedSince(int shard, Failure failure) {
         return failure.report().own()
                 && failure.finding().verdict() == Verdict.MISMATCH
+                && standsVerified(shard)
                 && isVerifiedSince(shard, failure.report())
                 && custody.open(shard).stream()
                         .noneMatch(owed ->
@@ -225,11 +226,16 @@ final class CustodyView {
 
     /** A later void does not undo this. Ledgers of earlier formats have only the verdict that stands. */
     private boolean isVerifiedSince(int shard, AuditReport report) {
-        boolean stands = job.doubt() == null
+        String verifiedAt = standsVerified(shard)
+                ? job.comparedAt()
+                : job.trails().of(shard).verifiedAt();
+        return verifiedAt != null && Instant.parse(verifiedAt).isAfter(Instant.parse(report.at()));
+    }
+
+    private boolean standsVerified(int shard) {
+        return job.doubt() == null
                 && shard < job.shards().size()
                 && job.shown(shard).verdict() == Verdict.VERIFIED;
-        String verifiedAt = stands ? job.comparedAt() : job.trails().of(shard).verifiedAt();
-        return verifiedAt != null && Instant.parse(verifiedAt).isAfter(Instant.parse(report.at()));
     }
 
     /** An audit's advice may not fit what a later erasure or acceptance has left. */
