@@ -154,6 +154,86 @@ class CsvJobsTest {
         assertThat(refused.out() + refused.err()).contains("cannot count as an archive file");
     }
 
+    @Test
+    void theSameBytesUnderAnotherEndingOrDialectAreReadAgain() throws IOException {
+        site.describe("a: string, b: string", SOURCE, ARCHIVE + ", live: true", "");
+        site.run("verify", site.job(), "--release", "--shards", 0).expect(0);
+
+        Files.move(root.resolve("arc/a.csv.gz"), root.resolve("arc/a.csv"));
+        assertThat(site.outcome()).isEqualTo("file-unsupported");
+        site.run("audit", site.job()).expect(3);
+
+        Files.move(root.resolve("arc/a.csv"), root.resolve("arc/a.csv.gz"));
+        assertThat(site.outcome()).isEqualTo("VERIFIED");
+        site.describe("a: string, b: string", SOURCE, ARCHIVE + ", live: true, csv: {nullText: y}", "");
+        assertThat(site.outcome()).isEqualTo("MISMATCH");
+    }
+
+    @Test
+    void aRedactionIsAuditedAndTheSourceMayBecomeParquet() throws Exception {
+        site.describe("a: string, b: string", SOURCE, ARCHIVE, "");
+        site.run("verify", site.job(), "--release", "--shards", 0).expect(0);
+        Files.delete(root.resolve("src/a.csv"));
+        write("left.csv", "id\n1\n");
+        site.run("erase", site.job(), "--match", root.resolve("left.csv"), "--set", "a", "--reason", "asked").expect(0);
+
+        write("arc/a.csv.gz", "id,a,b\n1,\"\",\n2,\"\",y\n");
+        site.run("audit", site.job()).expect(1);
+        write("arc/a.csv.gz", "id,a,b\n1,,\n2,\"\",y\n");
+        site.run("audit", site.job()).expect(0);
+
+        site.describe("a: string, b: string", "path: src/, rows: 2", ARCHIVE, "");
+        site.run("verify", site.job()).expect(0);
+        site.run("audit", site.job()).expect(0);
+    }
+
+    /** Read with another text for NULL, the old archive's NULL would be an empty text in the new one. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {} | NULL | true
+            {nullText: none} | left('a', 0) | false
+            """)
+    void anArchiveIsReleasedIntoParquetOnlyAsItWasRead(String dialect, String absent, boolean released) throws Exception {
+        site.describe("a: string, b: string", SOURCE, ARCHIVE, "");
+        site.run("verify", site.job(), "--release", "--shards", 0).expect(0);
+        Files.delete(root.resolve("src/a.csv"));
+        site.write("lake/a.parquet", "FROM (VALUES (1, 'x', %s), (2, '', 'y')) AS t(id, a, b)".formatted(absent));
+        Path move = Files.writeString(root.resolve("move.yaml"), """
+                name: move
+                columns: {id: int, a: string, b: string}
+                key: [id]
+                source: {path: arc/, format: csv, csv: %s, rows: 2}
+                archive: {path: lake/}
+                """.formatted(dialect));
+        site.run("verify", move).expect(0);
+
+        Result release = site.run("verify", move, "--release", "--shards", 0);
+        assertThat(release.exitCode() == 0).as(release.out() + release.err()).isEqualTo(released);
+    }
+
+    @Test
+    void rowsWithoutAUniqueKeyAreCounted() throws IOException {
+        write("src/a.csv", "id,a,b\n1,x,\n1,x,\n");
+        write("arc/a.csv.gz", "id,a,b\n1,x,\n");
+        site.describe("a: string, b: string", SOURCE, ARCHIVE, "unique: false");
+        assertThat(site.outcome()).isEqualTo("MISMATCH");
+
+        write("arc/b.csv", "id,a,b\n1,x,\n");
+        assertThat(site.outcome()).isEqualTo("VERIFIED");
+    }
+
+    @Test
+    void rowsOutsideTheRangeMayFollowALaterSchema() throws IOException {
+        write("src/a.csv", "id,a\n1,10\n2,20\n");
+        write("arc/a.csv.gz", "id,a\n1,10\n30,many\n2,20\n");
+        write("arc/later.csv", "id,c\n40,x\n");
+        site.describe("a: int", SOURCE, ARCHIVE, "range: {column: id, before: 10}");
+        assertThat(site.outcome()).isEqualTo("VERIFIED");
+
+        write("arc/later.csv", "id,c\n40,x\n2,x\n");
+        assertThat(site.outcome()).isEqualTo("columns-differ");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             format: csv | needs 'rows'

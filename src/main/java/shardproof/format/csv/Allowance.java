@@ -1,5 +1,6 @@
 package shardproof.format.csv;
 
+import java.util.Arrays;
 import shardproof.format.FileFault;
 import shardproof.format.MemoryBudget;
 
@@ -29,6 +30,16 @@ final class Allowance {
         } else if (chargedBytes > 0) {
             account.enter(chargedBytes);
             entered = true;
+        }
+    }
+
+    /** A longer copy of an array. Both exist for a moment, which a heap that admits the longer one may not allow. */
+    byte[] extend(byte[] array, int moreBytes) throws FileFault {
+        add(moreBytes);
+        try {
+            return Arrays.copyOf(array, array.length + moreBytes);
+        } catch (OutOfMemoryError e) {
+            throw MemoryBudget.heapTooSmall(heldBytes + array.length, budget.heapBytes);
         }
     }
 

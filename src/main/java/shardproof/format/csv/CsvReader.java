@@ -180,7 +180,7 @@ public final class CsvReader implements RowReader {
         int[] positions;
         try {
             positions = ColumnMatch.positions(
-                    columns, names, options, path.bound().keySet(), dialect.header() ? "the header" : "`csv.fields`");
+                    columns, names, options, path.bound().keySet(), dialect.header() ? "the file" : "`csv.fields`");
         } catch (FileFault fault) {
             throw dialect.header()
                     ? ofHeader(fault, names, options, path, dialect).onLine(records.line(0))
@@ -220,9 +220,9 @@ public final class CsvReader implements RowReader {
         List<String> lacking = expected.stream()
                 .filter(name -> Collections.disjoint(options.side().namesInFiles(name), names))
                 .toList();
-        return 2 * lacking.size() < expected.size() || lacking.isEmpty()
-                ? fault
-                : CsvFaults.noHeader(
-                        String.join(dialect.delimiter(), names), names.size(), ColumnMatch.quote(lacking), dialect);
+        if (!lacking.isEmpty() && 2 * lacking.size() >= expected.size()) {
+            return CsvFaults.noHeader(names, lacking, dialect);
+        }
+        return names.contains("") ? CsvFaults.unnamedField(names.indexOf("")) : fault;
     }
 }

@@ -137,8 +137,7 @@ final class RecordBuffer {
             if (room == MAX_RECORD_BYTES) {
                 throw CsvFaults.tooLong().onLine(line);
             }
-            allowance.add(room);
-            data = Arrays.copyOf(data, 2 * room + ColumnVector.SLACK_BYTES);
+            data = allowance.extend(data, room);
             room *= 2;
         }
         System.arraycopy(data, position, data, 0, kept);

@@ -86,6 +86,8 @@ class CsvReaderTest {
                 arguments("1,secret\n", "header: false"),
                 arguments("id,secret\n", "the header lacks 'body'"),
                 arguments("id,body,more\n", "a column 'more' that the job does not list"),
+                arguments("ID, body\n", "another letter case or with spaces"),
+                arguments(",id,body\n0,1,secret\n", "field 1 has no name"),
                 arguments("id,body,id\n", "fields 1 and 3 have the same name"),
                 arguments(
                         "id,body\n1,a\nid,body\n",

@@ -170,6 +170,15 @@ class PostgresCsvTest extends OnNotes {
         }
     }
 
+    @Test
+    void aDraftFromTheTableFindsTheArchivesDialect() throws Exception {
+        copy("notes", "history/all.csv.zst", "DELIMITER '|'");
+
+        Result.run("init", address(), root.resolve("history"), "--table=notes", "--out", jobFile).expect(0);
+
+        run("verify", jobFile).expect(0);
+    }
+
     private void releaseAndDelete(String file) throws Exception {
         run("verify", jobFile, "--release", "--shards", "0", "--out", script.getParent(), "--sql", "delete")
                 .expect(0);
