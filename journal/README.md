@@ -142,6 +142,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Reading CSV exactly](reading-csv-exactly.md)
 - [What engines read from a table](what-engines-read.md)
 - [Ordinary files pass, with warnings](ordinary-files.md)
+- [CSV as a source or an archive](csv.md)
 - [Tables without a shard column](tables-without-a-shard-column.md)
 - [Tables without a unique key](tables-without-a-unique-key.md)
 - [The leads on files, stores and tables](leads-of-files.md)

@@ -259,7 +259,8 @@ public final class Drafter {
                         source.skip(),
                         archive.skip())
                 .anyMatch(proposal -> !proposal.isEmpty());
-        boolean nullText = Stream.of(source, archive).anyMatch(side -> side.csv() != null && !side.csv().nullText().isEmpty());
+        boolean nullText = Stream.of(source, archive)
+                .anyMatch(side -> side.csv() != null && !side.csv().nullText().isEmpty());
         if (proposes || forColumns || nullText) {
             warnings.add(
                     "The sample needs the settings that are marked 'proposed'. Remove the # before each one that is right.");

@@ -175,7 +175,8 @@ class CsvJobsTest {
         site.run("verify", site.job(), "--release", "--shards", 0).expect(0);
         Files.delete(root.resolve("src/a.csv"));
         write("left.csv", "id\n1\n");
-        site.run("erase", site.job(), "--match", root.resolve("left.csv"), "--set", "a", "--reason", "asked").expect(0);
+        site.run("erase", site.job(), "--match", root.resolve("left.csv"), "--set", "a", "--reason", "asked")
+                .expect(0);
 
         write("arc/a.csv.gz", "id,a,b\n1,\"\",\n2,\"\",y\n");
         site.run("audit", site.job()).expect(1);
@@ -193,7 +194,8 @@ class CsvJobsTest {
             {} | NULL | true
             {nullText: none} | left('a', 0) | false
             """)
-    void anArchiveIsReleasedIntoParquetOnlyAsItWasRead(String dialect, String absent, boolean released) throws Exception {
+    void anArchiveIsReleasedIntoParquetOnlyAsItWasRead(String dialect, String absent, boolean released)
+            throws Exception {
         site.describe("a: string, b: string", SOURCE, ARCHIVE, "");
         site.run("verify", site.job(), "--release", "--shards", 0).expect(0);
         Files.delete(root.resolve("src/a.csv"));

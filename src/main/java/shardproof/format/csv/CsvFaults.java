@@ -1,13 +1,13 @@
 package shardproof.format.csv;
 
-import shardproof.format.ColumnMatch;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import shardproof.common.Code;
+import shardproof.format.ColumnMatch;
 import shardproof.format.FileContent;
 import shardproof.format.FileFault;
 import shardproof.format.FileFormat;
@@ -145,18 +145,22 @@ final class CsvFaults {
 
     /** For a first record that has few of the job's names. It may hold values, so none of it is quoted. */
     static FileFault noHeader(List<String> names, List<String> lacking, CsvDialect dialect) {
-        boolean speltOtherwise = names.stream().anyMatch(name -> lacking.stream().anyMatch(name.strip()::equalsIgnoreCase));
+        boolean speltOtherwise =
+                names.stream().anyMatch(name -> lacking.stream().anyMatch(name.strip()::equalsIgnoreCase));
         String cause = speltOtherwise
                 ? "It has them in another letter case or with spaces, so give its names in this side's `names`"
                 : otherDelimiter(String.join(dialect.delimiter(), names), names.size(), dialect)
-                .orElse("If the line is a title, remove it. If the files have no header, give `csv: {header: false}`."
-                        + " If it has other names for the columns, give them in this side's `names`");
+                        .orElse(
+                                "If the line is a title, remove it. If the files have no header, give `csv: {header: false}`."
+                                        + " If it has other names for the columns, give them in this side's `names`");
         return FileFault.of(Code.COLUMNS_DIFFER, "the header lacks %s. %s", ColumnMatch.quote(lacking), cause);
     }
 
     static FileFault unnamedField(int field) {
-        return FileFault.of(Code.COLUMNS_DIFFER,
-                "the header's field %d has no name. It may follow a spare delimiter, or be pandas' index, which index=False leaves out", field + 1);
+        return FileFault.of(
+                Code.COLUMNS_DIFFER,
+                "the header's field %d has no name. It may follow a spare delimiter, or be pandas' index, which index=False leaves out",
+                field + 1);
     }
 
     /** What to add to the reason why a field is no value of its type. */

@@ -174,7 +174,8 @@ class PostgresCsvTest extends OnNotes {
     void aDraftFromTheTableFindsTheArchivesDialect() throws Exception {
         copy("notes", "history/all.csv.zst", "DELIMITER '|'");
 
-        Result.run("init", address(), root.resolve("history"), "--table=notes", "--out", jobFile).expect(0);
+        Result.run("init", address(), root.resolve("history"), "--table=notes", "--out", jobFile)
+                .expect(0);
 
         run("verify", jobFile).expect(0);
     }
