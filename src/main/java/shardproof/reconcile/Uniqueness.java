@@ -110,7 +110,7 @@ public final class Uniqueness {
         long rows = subject.rows();
         try (var partitions = new KeyPartitions(
                         firstGroup(slice), lastGroup(slice), rows, found.binBits, budgetBytes / 2, folder);
-                var locator = new Draft(scratch, KeyBins.mostLocatorBlocks(), budgetBytes / 8, folder)) {
+                Draft locator = subject.locates ? new Draft(scratch, KeyBins.mostLocatorBlocks(), budgetBytes / 8, folder) : null) {
             long likelyBytes = subject.regrouped ? rows * Long.BYTES / subject.runs.size() : 0;
             readSlice(
                     scratch,
@@ -128,7 +128,7 @@ public final class Uniqueness {
                     partitions,
                     subject.shardRows,
                     budgetBytes / 3,
-                    subject.locates ? locator : null,
+                    locator,
                     found::noteRepeat);
             bins.searchAll();
             return found.finding(scratch, bins);

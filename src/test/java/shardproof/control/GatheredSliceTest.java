@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 import static shardproof.control.Site.offenders;
@@ -44,6 +45,8 @@ class GatheredSliceTest extends OnSite {
     private static final ThreadLocal<Task<?>> RUNNING = new ThreadLocal<>();
 
     private final Set<Class<?>> gatherers = ConcurrentHashMap.newKeySet();
+    private final MemoryStore work = new MemoryStore();
+    private final AtomicBoolean losesLocators = new AtomicBoolean();
     private LoneLeader leader;
     private Worker worker;
 
@@ -52,7 +55,7 @@ class GatheredSliceTest extends OnSite {
         site.write("spool/gathered/of-a-killed-worker/run", "left over");
         site.store.always(
                 Moment.AFTER_WRITE, "/spool/", () -> gatherers.add(RUNNING.get().getClass()));
-        Store store = Stores.of(site.store, new MemoryStore());
+        Store store = Stores.of(site.store, work);
         leader = new LoneLeader(site, store, "s3://work/");
         Api api = new DirectApi(leader.control, request -> request);
         worker = Worker.start(
@@ -94,6 +97,18 @@ class GatheredSliceTest extends OnSite {
         assertThat(gatherers).contains(CompareTask.Join.class);
     }
 
+    @Test
+    void aLostLocatorIsMadeAgain() throws IOException {
+        site.write(source(1) + ".late", List.of(Row.of(1, 8)));
+        losesLocators.set(true);
+
+        JobStatus status = site.verify();
+
+        assertThat(offenders(status, 1)).containsExactly("missing 1/8");
+        assertThat(losesLocators).isFalse();
+        assertThat(status.counters()).containsEntry("checkUniqueTasks", 4L);
+    }
+
     private Report runOverstated(Assignment given, TaskContext taskContext, Consumer<String> beforeFile) {
         Task<?> task = switch (given.task()) {
             case CompareTask.CheckUnique check ->
@@ -111,6 +126,10 @@ class GatheredSliceTest extends OnSite {
                 new CompareTask.Join(join.shard(), STATED_BYTES, join.inputs(), join.slice(), join.cap(), List.of());
             default -> given.task();
         };
+        if (task instanceof CompareTask.LocateKeys locate && losesLocators.getAndSet(false)) {
+            String lost = locate.locators().getFirst().ref().sha256();
+            work.objects.keySet().removeIf(path -> path.endsWith(lost));
+        }
         RUNNING.set(task);
         return TaskRunner.run(
                 new Assignment(given.id(), given.job(), given.revision(), task, given.careful()),

@@ -1,5 +1,7 @@
 package shardproof.reconcile;
 
+import shardproof.common.Json;
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -239,6 +241,17 @@ class UniquenessTest {
                     .containsAll(Lists.transform(byRun.get(run).subList(0, 10), key -> (int) (key >>> 56)))
                     .hasSizeLessThanOrEqualTo(precise ? 12 : 256);
         }
+    }
+
+    @Test
+    void aFindingOfAnEarlierVersionHasNoLocatorsSoEveryRunIsSearched() throws IOException {
+        byte[] stored = "{\"distinct\":5,\"repeats\":0,\"keySum\":7}".getBytes(StandardCharsets.UTF_8);
+        Uniqueness.Finding earlier = Json.parse(stored, Uniqueness.Finding.class);
+
+        RunGroups groups = KeyLocator.locate(scratch, earlier.locators(), 12, shortened(List.of(5L << 56)));
+
+        assertThat(Json.bytes(earlier)).isEqualTo(stored);
+        assertThat(groups.in(11).stream()).containsExactly(5);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package shardproof.worker.custody;
 
+import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -32,13 +33,14 @@ record ContentScreens(Manifests manifests, List<Page> pages) {
     /** Makes the screen of every {@code parts}th page. */
     Ref write(int part, int parts) throws IOException {
         List<Block> blocks = new ArrayList<>();
-        manifests.readAhead(
+        manifests.readInAnyOrder(
                 IntStream.iterate(part, number -> number < pages.size(), number -> number + parts)
                         .boxed()
                         .toList(),
                 number -> pages.get(number).span(),
                 this::block,
                 (_, block) -> blocks.add(block));
+        blocks.sort(Comparator.comparingInt(Block::id));
         return manifests.scratch().put(blocks);
     }
 
@@ -47,19 +49,28 @@ record ContentScreens(Manifests manifests, List<Page> pages) {
         long[] sought =
                 sha256s.stream().mapToLong(ContentScreens::prefix).sorted().toArray();
         BitSet cleared = new BitSet();
-        for (Ref screen : screens) {
-            try {
-                manifests
-                        .scratch()
-                        .forEach(screen, PIECE_BYTES, block -> cleared.set(block.id(), lacks(block, sought)));
-            } catch (LostObjectException lost) {
-                LoggerFactory.getLogger(ContentScreens.class).debug("Reading the pages of a lost screen", lost);
-            }
-        }
+        manifests
+                .scratch()
+                .readAhead()
+                .forEachInAnyOrder(
+                        screens,
+                        screen -> Math.min(screen.bytes(), PIECE_BYTES),
+                        screen -> clearedBy(screen, sought),
+                        (_, some) -> cleared.or(some));
         return IntStream.range(0, pages.size())
                 .filter(number -> !cleared.get(number))
                 .mapToObj(pages::get)
                 .toList();
+    }
+
+    private BitSet clearedBy(Ref screen, long[] sought) throws IOException {
+        BitSet cleared = new BitSet();
+        try {
+            manifests.scratch().forEach(screen, PIECE_BYTES, block -> cleared.set(block.id(), lacks(block, sought)));
+        } catch (LostObjectException lost) {
+            LoggerFactory.getLogger(ContentScreens.class).debug("Reading the pages of a lost screen", lost);
+        }
+        return cleared;
     }
 
     private Block block(int number) throws IOException {

@@ -56,6 +56,13 @@ public record Manifests(TaskContext context, Scratch scratch) {
         context.evidence.readAhead().forEach(items, item -> span.apply(item).files() * ENTRY_BYTES, fetch, sink);
     }
 
+    /** The same as they arrive. */
+    public <T, V> void readInAnyOrder(
+            List<T> items, Function<T, Span> span, ReadAhead.Fetch<T, V> fetch, ReadAhead.Sink<T, V> sink)
+            throws IOException {
+        context.evidence.readAhead().forEachInAnyOrder(items, item -> span.apply(item).files() * ENTRY_BYTES, fetch, sink);
+    }
+
     ManifestResult.Sealed seal(ManifestTask.Seal task) throws IOException {
         return new ManifestResult.Sealed(context.evidence.put(task.node().bytes()));
     }
