@@ -47,7 +47,12 @@ record TaskTraits(int rank, int owner, long weight, Kind kind, long effort, bool
         // Shards end one after another, so that their large uniqueness tasks do not all go out at once.
         int owner = task instanceof ScanTask.Scan scan ? scan.chunk().owner() : 0;
         long bytes = task instanceof ScanTask.Scan scan ? scan.chunk().bytes() : 0;
-        long weight = task instanceof ScanTask.Scan scan ? weight(scan.chunk()) : 0;
+        long weight = switch (task) {
+            case ScanTask.Scan scan -> weight(scan.chunk());
+            // It is asked for after the archive's many short ones, and mostly waits for one file after another.
+            case CompareTask.Extract extract when extract.located() != null -> extract.bytes();
+            default -> 0;
+        };
         Side side = switch (task) {
             case CompareTask.Extract extract -> extract.side();
             case ManifestTask.Inspect inspect when inspect.findsExport() -> Side.ARCHIVE;

@@ -13,6 +13,23 @@ import shardproof.workstore.Ref;
 
 class FairQueueTest {
     @Test
+    void aSourcesSecondReadThatHasWaitedForItsLocatorsPassesTheArchives() {
+        FairQueue queue = new FairQueue();
+        Ref any = new Ref("", 4);
+        var reads = List.of(
+                new CompareTask.Extract(Side.ARCHIVE, List.of(), 9, any, null),
+                new CompareTask.Extract(Side.SOURCE, List.of(), 1, any, new CompareTask.Located(any, 0)));
+        for (int number = 0; number < reads.size(); number++) {
+            var assignment = new Assignment("task-" + number, "notes", "", reads.get(number), false);
+            var task = new OpenTask(assignment, number, null, WorkerChoice.any());
+            queue.opened(task);
+            queue.add(task);
+        }
+
+        assertThat(queue.next(_ -> false, _ -> true).id()).isEqualTo("task-1");
+    }
+
+    @Test
     void aWorkerThatIsGivenNothingIsHeldAgainstOneTaskOnly() {
         FairQueue queue = new FairQueue();
         var read = new CompareTask.Extract(Side.SOURCE, List.of(), 1, new Ref("", 4), null);
