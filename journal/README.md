@@ -113,6 +113,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Which bucket a key falls in](buckets.md)
 - [Proving "exactly once"](uniqueness.md) is **replaced in part** by [work-store-requests.md](work-store-requests.md).
 - [Naming bad keys at little cost](naming-bad-keys.md)
+- [Locating keys without reading the whole index](locating-keys.md)
 - [Every offending key](every-offending-key.md)
 - [Read again, or keep a record of every row?](join-records.md) is **replaced in part** by [reading-once.md](reading-once.md).
 - [One shard of a billion unsorted rows](huge-shard.md)

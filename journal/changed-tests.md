@@ -222,3 +222,12 @@ Session 1.
 
 A second model read these and `KeysAndReplicasTest`. The last two rows hid [a wrong pass](bugs/retire-lets-erased-tenant-return.md), and both tests have their former steps again, beside the `retire`.
 `KeysAndReplicasTest` is as strict: its bound of 10 HEADs moved to a certificate, which takes the recorded keys, and a check must now ask all 400 files. No test runs a whole gate above the limit of 300,000.
+
+## Locating keys
+
+| Test | Change |
+|---|---|
+| `ControlPlaneLoadTest` | **Looser, on purpose:** the run may make 2,000 more requests to the work store, two for each bad key, since [those replace the read of a whole index](locating-keys.md). It made 36,160, against the former limit of 36,000. |
+| `UniquenessTest.runsAreGatheredWhen…` is removed | A check no longer chooses between two ways. The other tests run the one way with budgets that do and do not need the disk. |
+| `GatheredSliceTest` | A check's temporary file no longer passes through the store, where the test watched for it. The test now demands that a locator was used. |
+| `RepeatSearchTest` | The bins have moved to the caller. It demands the count and the sum too. |

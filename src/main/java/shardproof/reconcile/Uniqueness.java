@@ -110,7 +110,9 @@ public final class Uniqueness {
         long rows = subject.rows();
         try (var partitions = new KeyPartitions(
                         firstGroup(slice), lastGroup(slice), rows, found.binBits, budgetBytes / 2, folder);
-                Draft locator = subject.locates ? new Draft(scratch, KeyBins.mostLocatorBlocks(), budgetBytes / 8, folder) : null) {
+                Draft locator = subject.locates
+                        ? new Draft(scratch, KeyBins.mostLocatorBlocks(), budgetBytes / 8, folder)
+                        : null) {
             long likelyBytes = subject.regrouped ? rows * Long.BYTES / subject.runs.size() : 0;
             readSlice(
                     scratch,
@@ -124,12 +126,7 @@ public final class Uniqueness {
                             lastGroup(slice),
                             (segment, fingerprints, size) ->
                                     partitions.add(subject.regrouped ? segment.serial : run, fingerprints, size)));
-            var bins = new KeyBins(
-                    partitions,
-                    subject.shardRows,
-                    budgetBytes / 3,
-                    locator,
-                    found::noteRepeat);
+            var bins = new KeyBins(partitions, subject.shardRows, budgetBytes / 3, locator, found::noteRepeat);
             bins.searchAll();
             return found.finding(scratch, bins);
         }

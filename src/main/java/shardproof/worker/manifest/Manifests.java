@@ -60,7 +60,9 @@ public record Manifests(TaskContext context, Scratch scratch) {
     public <T, V> void readInAnyOrder(
             List<T> items, Function<T, Span> span, ReadAhead.Fetch<T, V> fetch, ReadAhead.Sink<T, V> sink)
             throws IOException {
-        context.evidence.readAhead().forEachInAnyOrder(items, item -> span.apply(item).files() * ENTRY_BYTES, fetch, sink);
+        context.evidence
+                .readAhead()
+                .forEachInAnyOrder(items, item -> span.apply(item).files() * ENTRY_BYTES, fetch, sink);
     }
 
     ManifestResult.Sealed seal(ManifestTask.Seal task) throws IOException {
