@@ -236,8 +236,9 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [What is left to gain in the reader](reader-floors.md)
 - [`nested`, `columns` and `pages` again](tables-on-which-we-lose.md)
 - [Three new tables, Brotli, and gzip in an archive](other-codecs.md)
-- [Snappy: a decoder in Java against the library from clang](snappy.md)
+- [Snappy: a decoder in Java against the library from clang](snappy.md) is **replaced in part** by [kernels-for-avx2.md](kernels-for-avx2.md).
 - [Inflating in vector lanes without gathers](inflate-in-lanes.md)
+- [Kernels for processors without AVX-512](kernels-for-avx2.md)
 - [What a warm worker gains depends on its processor](warm-worker-by-processor.md)
 - [SHA-256 of 16 files at once: built, and removed](sha-256-in-lanes.md)
 - [Large files without a copy on disk](large-files.md)

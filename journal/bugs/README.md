@@ -897,6 +897,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 ## `workstore`
 
 - [A bundle left out large key indexes](bundle-leaves-out-large-key-runs.md)
+- [A failed task's large buffers stayed in memory until a collection](failed-task-drops-its-buffers.md)
 - [A deletion that landed late destroyed a release's manifest](late-delete-loses-manifest.md)
 - [A restore dropped key indexes of over 64 MB](restore-drops-large-key-runs.md)
 
