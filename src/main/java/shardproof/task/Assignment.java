@@ -31,34 +31,7 @@ public record Assignment(
     }
 
     public Assignment(String id, String job, String revision, Task<?> task, boolean careful) {
-        this(id, job, revision, task, careful, false);
-    }
-
-    public Assignment(String id, String job, String revision, Task<?> task, boolean careful, boolean light) {
-        this(id, job, revision, task, careful, light, null);
-    }
-
-    public Assignment(
-            String id,
-            String job,
-            String revision,
-            Task<?> task,
-            boolean careful,
-            boolean light,
-            @Nullable String places) {
-        this(id, job, revision, task, careful, light, places, null);
-    }
-
-    public Assignment(
-            String id,
-            String job,
-            String revision,
-            Task<?> task,
-            boolean careful,
-            boolean light,
-            @Nullable String places,
-            @Nullable ServerLoad load) {
-        this(id, job, revision, task, careful, light, places, load, null);
+        this(id, job, revision, task, careful, false, null, null, null);
     }
 
     /** The rest of a scan. */

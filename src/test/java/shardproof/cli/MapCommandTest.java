@@ -58,6 +58,22 @@ class MapCommandTest {
     }
 
     @Test
+    void aJobWithoutShardsIsToldThatItHasNoMap() throws Exception {
+        Path job = Files.writeString(root.resolve("single.yaml"), """
+            name: single
+            columns: {id: int}
+            key: [id]
+            source: {path: source/}
+            archive: {path: archive/}
+            """);
+
+        assertThat(Result.run("map", job, "--out", root.resolve("map.csv"))
+                        .expect(2)
+                        .err())
+                .contains("'rule: map'");
+    }
+
+    @Test
     void norIsAnythingWrittenForAnAbsentOrDamagedSource() throws Exception {
         map("int").expect(3);
         export("source/0/part", "(7, 1)");

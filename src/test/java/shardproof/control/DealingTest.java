@@ -116,8 +116,16 @@ class DealingTest {
     void fourLightTasksTakeThePlaceOfOne() {
         submit("scan", 0, 9);
         for (int task = 0; task < 9; task++) {
-            var _ = scheduler.submit(
-                    new Assignment("" + task, "job", "revision", new ManifestTask.Inspect("node", 0, 1), false, true));
+            var _ = scheduler.submit(new Assignment(
+                    "" + task,
+                    "job",
+                    "revision",
+                    new ManifestTask.Inspect("node", 0, 1),
+                    false,
+                    true,
+                    null,
+                    null,
+                    null));
         }
 
         assertThat(poll("one", 1, List.of())).containsExactly("0", "1", "2", "3");

@@ -233,7 +233,8 @@ class ServerLimitsTest {
                         false,
                         false,
                         null,
-                        new ServerLoad(database, rows))));
+                        new ServerLoad(database, rows),
+                        null)));
     }
 
     private void finish(String id, long rows) {

@@ -149,7 +149,8 @@ public final class TaskCache {
                         false,
                         light.include(task),
                         null,
-                        ServerLoad.of(session.job, owner, task)),
+                        ServerLoad.of(session.job, owner, task),
+                        null),
                 choice);
     }
 
