@@ -18,11 +18,23 @@ A key is `missing` if its archive rows are a part of its source rows. That is a 
 One key is still joined by one task, so a damaged key with billions of different rows is slow, and needs 20 bytes of that worker's disk for each.
 A VERIFIED needs no join. The shortcut that joins uneven keys without their content is off, since the content decides the kind.
 
+The unit tests had passed when the first trial at size failed: one key with 20 million rows a side, less two in the archive, on four busy cores with a heap of 512 MB.
+After 100 s the joins had read 100 GB of scratch, and had not ended. A block of records reaches up to the next block's position, so every later slice fetched the large key's
+blocks too. Such a key now gets a block of its own, with an empty one after it. The same run then took 39 s, and had read 4.4 GB at its last report. Each was run once.
+
 Column fingerprints were combined by XOR, under which a pair of equal rows vanished. They are now added and subtracted. With unequal counts every column
 differs, so such a key names none. Nor does a key whose rows have only exchanged values.
 
 A misplaced source row is never said to have an equal copy, since that copy may belong to an equal row in the right shard. An `altered` key may have extra
 rows, so it gets every advice that an `extra` one gets. `explain` is refused: it pairs a key's rows, and held all those of a table in memory.
+
+## Files and columns in a full list
+
+`offenders --all` now names each key's files and columns, so each record carries its file's number and 32 bits for every column outside the key. With 16 bits, a list of
+100,000 altered keys would have missed a column or two. The files keep each path once, in a dictionary.
+
+For 500,000 altered keys among a million rows of eight columns, 0.8.0 and this version ran in turn on four busy cores. They took 8.5, 9.2 and 10.8 CPU seconds against 13.3,
+11.0 and 11.7. Both lists had 500,000 keys in 2.9 MB. That difference includes every other change since 0.8.0.
 
 ## The bound
 

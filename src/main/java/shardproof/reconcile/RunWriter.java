@@ -1,5 +1,6 @@
 package shardproof.reconcile;
 
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -25,6 +26,9 @@ public final class RunWriter {
 
     static final int BLOCK_BYTES = 16 << 10;
     private static final int SEGMENT_BYTES = 16 << 10;
+
+    /** No block of evenly spread keys comes near this size. */
+    private static final int HEAVY_BYTES = 16 * BLOCK_BYTES;
 
     private final Scratch scratch;
     private final long limitBytes;
@@ -115,20 +119,39 @@ public final class RunWriter {
         /** A counting sort by as many top bits of the fingerprint as give blocks of about {@link #BLOCK_BYTES}. */
         void partition(List<Block> blocks) {
             int bits = Math.min(Slice.BITS, Integer.SIZE - Integer.numberOfLeadingZeros(bytes / BLOCK_BYTES / 2));
-            int shift = Slice.BITS - bits;
-            int[] ends = new int[(1 << bits) + 1];
-            segments.forEach(segment -> segment.count(shift, ends));
+            int[] sizes = sizes(bits);
+            // One key may fill the run. Its position then gets a block to itself, or every slice near it would read
+            // that too.
+            boolean skewed = Ints.max(sizes) > HEAVY_BYTES;
+            int shift = skewed ? 0 : Slice.BITS - bits;
+            int[] ends = skewed ? sizes(Slice.BITS) : sizes;
             for (int part = 1; part < ends.length; part++) {
                 ends[part] += ends[part - 1];
             }
             byte[] sorted = new byte[bytes];
             segments.forEach(segment -> segment.scatter(shift, ends, sorted));
-            for (int part = 0, start = 0; start < bytes; start = ends[part++]) {
-                if (ends[part] > start) {
-                    blocks.add(new Block(
-                            Slice.blockId(number, part << shift), ByteBuffer.wrap(sorted, start, ends[part] - start)));
+            int parts = ends.length - 1;
+            boolean afterHeavy = false;
+            for (int first = 0, part = 0, start = 0; part < parts; part++) {
+                int size = ends[part] - start;
+                if (skewed && size < BLOCK_BYTES && part + 1 < parts && ends[part + 1] - ends[part] < BLOCK_BYTES) {
+                    continue;
                 }
+                // A block reaches up to the next one, so even an empty one must follow a heavy one.
+                if (size > 0 || afterHeavy) {
+                    blocks.add(new Block(Slice.blockId(number, first << shift), ByteBuffer.wrap(sorted, start, size)));
+                }
+                afterHeavy = skewed && size >= BLOCK_BYTES;
+                first = part + 1;
+                start = ends[part];
             }
+        }
+
+        /** The bytes of each part, one place after its own. */
+        private int[] sizes(int bits) {
+            int[] sizes = new int[(1 << bits) + 1];
+            segments.forEach(segment -> segment.count(Slice.BITS - bits, sizes));
+            return sizes;
         }
     }
 

@@ -208,6 +208,30 @@ class JoinTest {
                         .reduce(Digest.EMPTY, Digest::plus));
     }
 
+    @Test
+    void theRowsOfOneLargeKeyAreReadOnlyByItsOwnSlice() throws IOException {
+        Random random = new Random(6);
+        List<Copy> copies = new ArrayList<>();
+        for (int number = 0; number < 21_000; number++) {
+            boolean large = number >= 1000;
+            long fingerprint = large ? 1L << 61 : random.nextLong();
+            copies.add(new Copy(
+                    new One(CELL, fingerprint, large ? "large" : "key" + number, number, number, false), true, 0));
+        }
+        write(copies, AMPLE, true);
+        Scratch.Index run = inputs.getFirst().open(scratch);
+        KeyTable table = KeyTable.ofRepeatingKeys(2, scratch, AMPLE);
+
+        assertThat(Slice.ALL.split(4096, 1))
+                .filteredOn(slice -> slice.bytes(run, SHARD) > bytes / 4)
+                .hasSize(1);
+        assertThat(Join.run(scratch, inputs, SHARD, bytes, Slice.ALL, 0, table, 60_000)
+                        .sums()
+                        .difference()
+                        .count())
+                .isEqualTo(21_000);
+    }
+
     private void write(List<Copy> copies, long budgetBytes) {
         write(copies, budgetBytes, false);
     }
