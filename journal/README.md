@@ -86,6 +86,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [A file is not read again for a range that it cannot touch](skipping-files.md)
 - [One catalog for each archive](catalog.md)
 - [Late rows cost what they hold](late-rows.md)
+- [Where a gate's time goes, and what the timer reads](gates-and-the-timer.md)
 - [Unmapped tenants, other months' folders, and `map`](rows-that-no-shard-has.md)
 - [Reports that said what was not so](false-reports.md)
 - [Ledger format 7](ledger-format-7.md)

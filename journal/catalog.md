@@ -95,7 +95,7 @@ With two jobs of ten million files and 150 live shards, it took one round and 13
 
 - **A gate writes no segment,** and a new file is read by each gate until its own job has proved it.
 - **A pick by keys, or under earlier terms,** reads every file. So does a gate while the other job's plain audit is under way.
-- **`EarlierScans` still keeps its own index** of segments, and `SharedListing` and `OtherJobs` are not replaced. `SumListed` and `SumTenants` remain for the files that the catalog cannot answer.
+- `SharedListing`, `OtherJobs`, `SumListed` and `SumTenants` [remain](gates-and-the-timer.md#one-way-to-ask). That entry also has later figures for gates.
 - A table's snapshot is planned whole, by one task. The leader loads another job's results to find its segments, outside the budget of `WorkingSets`.
 - The new sums cost a scan [0.12%](warm-worker-by-processor.md) where each file has one tenant, and were not measured on mixed files. Each comparison also writes one more object.
 - Only the unchanged case is in the simulated load.

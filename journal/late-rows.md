@@ -52,6 +52,12 @@ Each day a tenth of the tenants get a file, and a fiftieth are compacted. The fi
 | | Before | After |
 |---|---|---|
 | 2,000 files | 41.7, 41.9, 49.7 | 1.12, 1.06, 1.04 |
+| 20,000 files, two days, with the mock taken for Amazon | Not run | 1.07, 1.09 |
+
+Each series ran once. Its revisions rise with time, so the extents do most of the work there. Only tests cover keys that lie between the owed ones.
+
+Finding the extents twice costs each archive row of a first scan 1.4 ns, timed in a loop with one constant and two plain key columns. Our first loop went through the dictionary's indexes for all columns, and took 10 ns.
+A column with a dictionary of several values still takes that loop, at about 5 ns.
 
 ## What is left
 

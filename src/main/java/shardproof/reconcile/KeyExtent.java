@@ -63,10 +63,18 @@ public final class KeyExtent {
             long least = bounds[at];
             long greatest = bounds[at + 1];
             int[] indexes = values.indexes();
-            for (int row = 0; row < rows; row++) {
-                long word = words[indexes[row]];
-                least = Math.min(least, word);
-                greatest = Math.max(greatest, word);
+            if (values.isPlain()) {
+                // Without a gather, the compiler uses vectors.
+                for (int row = 0; row < rows; row++) {
+                    least = Math.min(least, words[row]);
+                    greatest = Math.max(greatest, words[row]);
+                }
+            } else {
+                for (int row = 0; row < rows; row++) {
+                    long word = words[indexes[row]];
+                    least = Math.min(least, word);
+                    greatest = Math.max(greatest, word);
+                }
             }
             bounds[at] = least;
             bounds[at + 1] = greatest;
