@@ -101,7 +101,7 @@ final class NodeCommand {
                 names = "--controls",
                 paramLabel = Member.LIST_FORM,
                 required = true,
-                description = "All control nodes, this one included. Each serves HTTPS on PORT (default: "
+                description = "The control nodes, this one included. Once the cluster exists, only 'members' changes them. Each serves HTTPS on PORT (default: "
                         + Member.DEFAULT_PORT + ") and the log on PORT+1.")
         String controls;
 

@@ -105,11 +105,11 @@ final class LeaderFinder {
         Objects.requireNonNull(nodes.get(follower)).answer = new Answer(Kind.SILENT, "no answer", List.of());
     }
 
-    /** Keeps a connection open to each follower, so that a new leader need not do every client's handshake at once. */
+    /** Keeps a connection open to each follower, so that a new leader need not do every client's handshake at once. The answers name any new members. */
     synchronized void keepWarm() {
         long now = System.nanoTime();
         nodes.forEach((server, node) -> {
-            if (!server.equals(leader) && !node.probing && now - node.askedAtNanos >= KEEP_WARM_NANOS) {
+            if (!node.probing && now - node.askedAtNanos >= KEEP_WARM_NANOS) {
                 ask(server, node, now);
             }
         });

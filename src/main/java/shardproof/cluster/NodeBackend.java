@@ -77,19 +77,15 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
 
     NodeBackend(String name, ControlNode.Config config, Store store, RevocationList revoked) throws IOException {
         this.revoked = revoked;
-        Set<String> peers = config.controls().stream()
-                .map(Member::name)
-                .filter(peer -> !peer.equals(name))
-                .collect(Collectors.toSet());
-        notices = new RevocationNotices(
+        this.name = name;
+this.config = config;
+notices = new RevocationNotices(
                 store,
                 new EvidenceStore(store, config.work()).markFolder() + "revoked-"
                         + config.credential().clusterId() + "/",
                 revoked);
         peerRevocations = new PeerRevocations(
-                config.credential(), peers, revoked, new RecordedRevocations(config.folder()), notices::unmarked);
-        this.name = name;
-        this.config = config;
+                config.credential(), this::peers, revoked, new RecordedRevocations(config.folder()), notices::unmarked);
         this.store = store;
         followers =
                 new RemoteFollowers(this::others, Suppliers.memoize(() -> new ControlTransport(config.credential())));
@@ -123,8 +119,10 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
 
     @Override
     public @Nullable Service service() {
-        return service;
-    }
+LeaderService leading = service;
+ReplicatedLog running = replica;
+return leading == null || running == null ? leading : new MembersService(name, running::members, revoked::contains, leading);
+}
 
     @Override
     public Api leader(Token caller, LongConsumer answeredIn) {
@@ -202,15 +200,15 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
                 .orElseGet(() -> waiting(health.detail().isEmpty() ? "knows no leader" : health.detail(), false));
     }
 
-    /** With the addresses that the log has learnt, so that clients and this node's own relay find a replacement. */
+    /** As the log knows them, so that clients and this node's own relay find a newcomer or a replacement. */
     private Stream<Member> members() {
         ReplicatedLog running = replica;
-        Map<String, String> logs = running == null ? Map.of() : running.addresses();
-        return config.controls().stream()
-                .map(given -> Member.ofLog(
-                        given.name(),
-                        logs.getOrDefault(given.name(), given.log().toString())));
-    }
+return (running == null ? config.controls() : Member.ofLogs(running.addresses())).stream();
+}
+
+private Set<String> peers() {
+return members().map(Member::name).filter(peer -> !peer.equals(name)).collect(Collectors.toSet());
+}
 
     private List<String> servers() {
         return members().map(Member::url).toList();

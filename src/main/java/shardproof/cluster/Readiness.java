@@ -29,7 +29,7 @@ final class Readiness {
     }
 
     /**
-     * What there is still to wait for, if anything. A revoked control node never joins, and is not waited for.
+     * What there is still to wait for, if anything. A revoked or removed control node never joins, and is not waited for.
      *
      * @throws UnavailableException if no waiting can help
      */
@@ -46,7 +46,10 @@ final class Readiness {
         for (ClusterFile.Node node : nodes) {
             if (node.url() != null && !revoked.contains(node.name())) {
                 NodeHealth health = health(node.name(), node.url());
-                if (health.state() == NodeHealth.State.WAITING) {
+                if (health.servers() != null && !health.servers().contains(node.url())) {
+continue;
+}
+if (health.state() == NodeHealth.State.WAITING) {
                     waiting.add(node.name() + ": " + health.detail());
                 }
                 allNeedRecovery &= Boolean.TRUE.equals(health.needsRecovery());

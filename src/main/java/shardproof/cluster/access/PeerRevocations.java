@@ -21,7 +21,7 @@ import shardproof.log.raft.admission.Admission;
  */
 public final class PeerRevocations implements Revocations {
     private final Credential control;
-    private final Set<String> others;
+    private final Supplier<Set<String>> others;
     private final RevocationList list;
     private final RecordedRevocations own;
     private final Supplier<Optional<List<String>>> unmarked;
@@ -33,18 +33,17 @@ public final class PeerRevocations implements Revocations {
     /** @param unmarked see {@link RevocationNotices#unmarked} */
     public PeerRevocations(
             Credential control,
-            Set<String> others,
-            RevocationList list,
+            Supplier<Set<String>> others, RevocationList list,
             RecordedRevocations own,
             Supplier<Optional<List<String>>> unmarked) {
         this.unmarked = unmarked;
         this.control = control;
-        this.others = Set.copyOf(others);
+        this.others = others;
         this.list = list;
         this.own = own;
         challenge = Voucher.newChallenge(control.token().name());
         keptItsFolder = own.exists();
-        informed = others.isEmpty();
+        informed = others.get().isEmpty();
         list.add(own.names());
     }
 
@@ -74,7 +73,7 @@ public final class PeerRevocations implements Revocations {
             voucher.ifPresent(genuine -> list.add(genuine.revoked()));
             informed = voucher.isPresent()
                     || lacking.filter(List::isEmpty).isPresent()
-                    || 2 * unheard().size() < others.size();
+                    || 2 * unheard().size() < others.get().size();
         }
         return informed ? Optional.empty() : Optional.of(advice(lacking.orElse(List.of())));
     }
@@ -110,6 +109,6 @@ public final class PeerRevocations implements Revocations {
 
     /** A peer that this node's own list names is not waited for. One that is only suspected is. */
     private Set<String> unheard() {
-        return Sets.difference(others, Sets.union(heard, list.names()));
+        return Sets.difference(others.get(), Sets.union(heard, list.names()));
     }
 }

@@ -1,5 +1,6 @@
 package shardproof.log.raft;
 
+import org.jspecify.annotations.Nullable;
 import java.util.UUID;
 
 /**
@@ -8,9 +9,10 @@ import java.util.UUID;
  * @param id the Ratis group, so that nodes of different epochs cannot exchange entries or votes
  * @param cause the operator's reason
  * @param base where the log stood that it began from
+ * @param roster its first members, or null if they are the cluster's founders
  */
-public record Epoch(long number, UUID id, String cause, Position base) {
+public record Epoch(long number, UUID id, String cause, Position base, @Nullable Roster roster) {
     public static Epoch first(UUID group) {
-        return new Epoch(0, group, "", Position.EMPTY);
+        return new Epoch(0, group, "", Position.EMPTY, null);
     }
 }

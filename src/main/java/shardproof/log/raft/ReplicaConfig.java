@@ -18,8 +18,8 @@ import shardproof.store.Store;
 /**
  * One control node of a replicated log.
  *
- * @param peers {@code host:port} by name, this node included. The names are fixed for the cluster's life; an address
- *     may differ from one start to the next.
+ * @param peers {@code host:port} by name, this node included. They are the members only of a new cluster, since a {@link
+ *     Roster} outranks them. But their addresses outrank the roster's.
  * @param group tells this cluster from all others
  * @param release nodes that differ in it do not hear each other
  * @param issued orders the credentials of this node's name
@@ -50,41 +50,7 @@ public record ReplicaConfig(
         checkArgument(markFolder.endsWith("/"), "%s does not end in a slash", markFolder);
     }
 
-    public ReplicaConfig withPeers(Map<String, String> moved) {
-        return new ReplicaConfig(
-                name,
-                bind,
-                moved,
-                folder,
-                group,
-                release,
-                issued,
-                keyManager,
-                trustManager,
-                revoked,
-                workStore,
-                markFolder,
-                recover);
-    }
-
     public String address() {
         return requireNonNull(peers.get(name));
-    }
-
-    public List<String> names() {
-        return List.copyOf(peers.keySet());
-    }
-
-    public List<String> others() {
-        return peers.keySet().stream().filter(peer -> !peer.equals(name)).toList();
-    }
-
-    public int majority() {
-        return peers.size() / 2 + 1;
-    }
-
-    /** Nodes that differ in this would count different majorities, and must not hear each other. */
-    public String cluster() {
-        return group + " " + names();
     }
 }

@@ -86,8 +86,7 @@ class PeerRevocationsTest {
 
     private PeerRevocations start() throws IOException {
         return new PeerRevocations(
-                credential,
-                Set.of("b", "c", "d", "e"),
+                credential, () -> Set.of("b", "c", "d", "e"),
                 new RevocationList(credential),
                 new RecordedRevocations(root),
                 () -> noticesRead ? Optional.of(List.of()) : Optional.empty());

@@ -1,5 +1,7 @@
 package shardproof.log.raft.admission;
 
+import shardproof.log.raft.Roster;
+import shardproof.log.raft.Quorum;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.Comparator;
@@ -74,7 +76,15 @@ public final class Admission {
                 false));
     }
 
-    public static Wait unshared() {
+    /** What a node that is not on the roster tells its operator. */
+public static Wait outsider(String name, Roster roster) {
+String members = "The control nodes are " + String.join(", ", roster.members().keySet()) + ". ";
+return new Wait(roster.removed().contains(name)
+ ? "This node has been removed, and takes no part. " + members + "Stop it, and delete its folder."
+ : "This node is not a member. " + members + "Run 'members add' to make it one.", false);
+}
+
+public static Wait unshared() {
         return new Wait(
                 "This node's work store does not show what the other control nodes write to theirs. Check that it takes"
                         + " writes, and that all nodes reach the same one: the same mount, or the same S3 endpoint.",
@@ -107,15 +117,14 @@ public final class Admission {
      * <p>If all nodes count, whoever this node promised anything is among them. If a majority does, one of them has a sound
      * disk, and so holds what all nodes knew; the marks, read before the second round, have the rest.
      */
-    public static Outcome byPeers(
-            List<String> names, PeerState own, List<PeerState> first, List<PeerState> second, Marks marks) {
+    public static Outcome byPeers(Quorum quorum, PeerState own, List<PeerState> first, List<PeerState> second, Marks marks) {
+List<String> names = quorum.names();
         List<PeerState> heard = with(own, steady(first, second))
-                .filter(node -> node.epoch().equals(own.epoch()))
-                .toList();
-        List<String> absent = names.stream()
+                .filter(node -> node.epoch().equals(own.epoch()) && names.contains(node.name())).toList();
+List<String> absent = names.stream()
                 .filter(name -> heard.stream().noneMatch(node -> node.name().equals(name)))
                 .toList();
-        if (heard.size() <= names.size() / 2) {
+        if (!quorum.isMetBy(PeerState.names(heard))) {
             return new Wait(withoutMajority(absent), false);
         }
         // A lone node elects itself without a vote, so what it has logged before it joined shows no past.
@@ -129,7 +138,7 @@ public final class Admission {
                 .map(PeerState::name)
                 .sorted()
                 .toList();
-        if (blank.size() > names.size() / 2 && !floor.last().equals(Position.EMPTY)) {
+        if (quorum.isOutweighedBy(blank) && !floor.last().equals(Position.EMPTY)) {
             return waitFor(
                     absent,
                     "A majority of the disks are empty (" + String.join(", ", blank)
@@ -209,9 +218,10 @@ public final class Admission {
      * disk held, so the recovery drops neither unless the operator has named that node.
      */
     public static Outcome byOperator(
-            Recovery recovery, List<String> names, PeerState own, List<PeerState> others, Marks marks) {
+            Recovery recovery, Roster roster, PeerState own, List<PeerState> others, Marks marks) {
         String cause = recovery.reason();
-        int majority = names.size() / 2 + 1;
+        Quorum quorum = roster.quorum();
+List<String> names = quorum.names();
         if (marks.unread() == null
                 && own.epoch().cause().equals(cause)
                 && !own.last().equals(own.epoch().base())) {
@@ -226,9 +236,9 @@ public final class Admission {
         if (newness.compare(newest, own) > 0) {
             return new Yield(newest.name());
         }
-        if (others.size() + 1 < majority) {
+        if (!quorum.isMetBy(PeerState.names(with(own, others).toList()))) {
             return new Wait(
-                    "A recovery needs " + majority + " control nodes running. They may have empty disks.", false);
+                    "A recovery needs " + quorum.majority() + " control nodes running. They may have empty disks.", false);
         }
         if (marks.unread() != null) {
             return unread(marks.unread());
@@ -261,7 +271,7 @@ public final class Admission {
                         node.recovery() == null ? null : node.recovery().givenUpEpoch()))
                 .filter(Objects::nonNull)
                 .reduce(marks.latestEpoch(), Math::max);
-        return new BeginEpoch(new Epoch(latest + 1, UUID.randomUUID(), cause, own.last()));
+        return new BeginEpoch(new Epoch(latest + 1, UUID.randomUUID(), cause, own.last(), roster.recovered(latest + 1)));
     }
 
     /**

@@ -1,5 +1,7 @@
 package shardproof.log.raft.admission;
 
+import shardproof.log.raft.Roster;
+import shardproof.log.raft.Membership;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
@@ -47,7 +49,8 @@ public final class HighWaterMarkStore implements AutoCloseable {
     private static final Duration QUICK_WRITE = Duration.ofSeconds(1);
 
     private final String name;
-    private final MarkFiles files;
+    private final Membership membership;
+private final MarkFiles files;
     private final ScheduledExecutorService writer = thread("log-mark-writer");
     private final ScheduledExecutorService reader = thread("log-mark-reader");
     private final ScheduledExecutorService pruner = thread("log-mark-pruner");
@@ -76,10 +79,16 @@ public final class HighWaterMarkStore implements AutoCloseable {
     /** The highest term of that epoch that every node has been seen in. */
     private long commonTerm;
 
-    public HighWaterMarkStore(ReplicaConfig config) {
+    @VisibleForTesting
+public HighWaterMarkStore(ReplicaConfig config) {
+this(config, new Membership(config));
+}
+
+public HighWaterMarkStore(ReplicaConfig config, Membership membership) {
+this.membership = membership;
         name = config.name();
         files = new MarkFiles(config);
-        sharing = new SharedStoreCheck(config, files);
+        sharing = new SharedStoreCheck(config, membership, files);
         var _ = writer.scheduleWithFixedDelay(this::write, 0, WRITE_GAP.toMillis(), TimeUnit.MILLISECONDS);
         var _ = reader.scheduleWithFixedDelay(this::refresh, 0, TICK.toMillis(), TimeUnit.MILLISECONDS);
         var _ = pruner.scheduleWithFixedDelay(this::prune, 0, TICK.toMillis(), TimeUnit.MILLISECONDS);
@@ -87,8 +96,14 @@ public final class HighWaterMarkStore implements AutoCloseable {
 
     /** Reads the marks once, for a node that may not run its log yet, and returns the nodes without a complete one. */
     public static List<String> findUnmarked(ReplicaConfig config) throws IOException {
-        return new MarkFiles(config).read().marks().lacking(config.names());
-    }
+        Marks found = new MarkFiles(config).read().marks();
+Roster roster = Objects.requireNonNullElseGet(found.roster(), () -> Roster.assumed(config.peers()));
+return found.lacking(roster.quorum().names());
+}
+
+public void publish(Roster roster) throws IOException {
+files.write(roster);
+}
 
     /** Raises the mark to a committed entry that follows all that this node promised before it last started. */
     public synchronized void raise(Epoch epoch, long term, Position committed) {
@@ -184,13 +199,13 @@ public final class HighWaterMarkStore implements AutoCloseable {
     }
 
     /** Begins a reading, which takes as long as the store does. */
-    public Future<Marks> beginReading() {
+    public CompletableFuture<Marks> beginReading() {
         return CompletableFuture.supplyAsync(
                 () -> {
                     try {
                         long beganNanos = lease.nowNanos();
                         Marks found = files.read().marks();
-                        renewLease(beganNanos, found);
+                        take(beganNanos, found);
                         return found;
                     } catch (IOException | RuntimeException e) {
                         return Marks.unread(cause(e));
@@ -324,13 +339,18 @@ public final class HighWaterMarkStore implements AutoCloseable {
             }
             sharing.see(found.presences(), announced);
             lastRead = found;
-            renewLease(beganNanos, found.marks());
+            take(beganNanos, found.marks());
+Roster known = membership.roster();
+if (known.wasPublished() && (found.roster() == null || known.supersedes(found.roster()))) {
+publish(known);
+}
         } catch (IOException | RuntimeException e) {
             LOG.debug("The marks cannot be read: {}", cause(e));
         }
     }
 
-    private void renewLease(long beganNanos, Marks found) {
+    private void take(long beganNanos, Marks found) {
+Optional.ofNullable(found.roster()).ifPresent(membership::read);
         lease.seeMarks(beganNanos, found, isShared() && found.presences().contains(sharing.own()));
     }
 

@@ -1,5 +1,6 @@
 package shardproof.log.raft.admission;
 
+import shardproof.log.raft.Membership;
 import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.time.Duration;
@@ -13,7 +14,7 @@ import shardproof.log.raft.Position;
 import shardproof.log.raft.ReplicaConfig;
 
 /**
- * Has a leader write the lost mark of a revoked node, which can neither do so itself nor be replaced. The anchor comes
+ * Has a leader write the lost mark of a revoked node, which cannot do so itself. The anchor comes
  * first, and then a barrier, whose position is the mark. Whatever the node marked before the anchor precedes the barrier,
  * and whatever it marked later is in the store for as long as the anchor is. DEPUTY in model/admission.pml checks this.
  *
@@ -26,10 +27,12 @@ public final class MarkDeputy {
     private static final Duration GAP = Duration.ofSeconds(6);
 
     private final ReplicaConfig config;
+private final Membership membership;
     private final Stopwatch sinceAttempt = Stopwatch.createUnstarted();
     private @Nullable Thread attempt;
 
-    public MarkDeputy(ReplicaConfig config) {
+    public MarkDeputy(ReplicaConfig config, Membership membership) {
+this.membership = membership;
         this.config = config;
     }
 
@@ -39,13 +42,9 @@ public final class MarkDeputy {
      * @param barrier commits a new entry, or throws if this node no longer leads
      */
     public void fillIn(PeerState own, List<PeerState> others, Marks found, Supplier<Position> barrier) {
-        List<String> unmarked = found.lacking(config.others()).stream()
+        List<String> unmarked = found.lacking(membership.others()).stream()
                 .filter(node -> own.revoked().contains(node))
-                .filter(node -> others.stream()
-                                        .filter(peer -> peer.revoked().contains(node))
-                                        .count()
-                                + 1
-                        >= config.majority())
+                .filter(node -> membership.isMajorityWith(others.stream().filter(peer -> peer.revoked().contains(node)).map(PeerState::name).toList()))
                 .toList();
         boolean busy =
                 attempt != null && (attempt.isAlive() || sinceAttempt.elapsed().compareTo(GAP) < 0);

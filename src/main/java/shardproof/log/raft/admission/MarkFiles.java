@@ -1,5 +1,9 @@
 package shardproof.log.raft.admission;
 
+import java.util.SortedMap;
+import java.util.Comparator;
+import java.util.TreeMap;
+import shardproof.log.raft.Roster;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
@@ -51,8 +55,8 @@ final class MarkFiles {
 
     private record Anchor(long epoch, String id) {}
 
-    record Found(List<File> files, Set<String> anchors, Set<Presence> presences) {
-        Marks marks() {
+    record Found(List<File> files, Set<String> anchors, Set<Presence> presences, @Nullable Roster roster) {
+Marks marks() {
             Map<String, Mark> merged = files.stream().collect(toMap(File::node, File::mark, Mark::merge));
             merged.replaceAll((node, mark) -> of(node).stream()
                             .anyMatch(file -> file.mark().epoch() == mark.epoch()
@@ -60,7 +64,7 @@ final class MarkFiles {
                                     && !isAdrift(file))
                     ? mark
                     : new Mark(mark.epoch(), mark.position(), null));
-            return new Marks(merged, presences, null);
+            return new Marks(merged, presences, null, roster);
         }
 
         boolean isAdrift(File file) {
@@ -81,6 +85,7 @@ final class MarkFiles {
     private final String prefix;
     private final Pattern markName;
     private final Pattern presenceName;
+private final RosterFiles rosters;
     private volatile @Nullable Anchor anchor;
 
     MarkFiles(ReplicaConfig config) {
@@ -92,6 +97,7 @@ final class MarkFiles {
         this.owner = owner;
         this.config = config;
         prefix = config.markFolder() + "log-" + config.group();
+rosters = new RosterFiles(config.workStore(), prefix + "/");
         markName = Pattern.compile(Pattern.quote(prefix) + "(?:" + EPOCH + "(?<epoch>\\d{1,18}))?/(?<node>[^/~]+)"
                 + "(?:~(?<entryTerm>\\d{1,18})~(?<index>-1|\\d{1,18})~(?<term>\\d{1,18}|" + INCOMPLETE
                 + ")(?:_(?<anchor>\\p{XDigit}{16}))?)?\\.json");
@@ -141,7 +147,11 @@ final class MarkFiles {
         write(path(presence), presence);
     }
 
-    /** Nobody reads this file. */
+    void write(Roster roster) throws IOException {
+rosters.write(roster);
+}
+
+/** Nobody reads this file. */
     void writeProbe() throws IOException {
         write(prefix + "/" + owner + ".probe", owner);
     }
@@ -204,6 +214,7 @@ final class MarkFiles {
         List<File> named = new ArrayList<>();
         List<Callable<Optional<File>>> reads = new ArrayList<>();
         Set<Presence> presences = new HashSet<>();
+List<String> rosterPaths = new ArrayList<>();
         config.workStore().listing().visit(config.markFolder(), PathRange.ALL, file -> {
             Matcher presence = presenceName.matcher(file.path());
             Matcher mark = markName.matcher(file.path());
@@ -212,7 +223,10 @@ final class MarkFiles {
                         presence.group(1), Long.parseLong(presence.group(2)), UUID.fromString(presence.group(3))));
             } else if (file.path().startsWith(prefix) && file.path().endsWith(ANCHOR)) {
                 anchors.add(file.path());
-            } else if (mark.matches() && config.names().contains(mark.group("node"))) {
+            } else if (rosters.owns(file.path())) {
+rosterPaths.add(file.path());
+} else if (mark.matches()) {
+// The marks of former members count too, and so do those of members that this node has not heard of.
                 if (mark.group("index") == null) {
                     reads.add(() -> Optional.of(readUnnamed(mark)));
                 } else {
@@ -228,14 +242,14 @@ final class MarkFiles {
                 .filter(anchors::contains)
                 .distinct()
                 .forEach(path -> reads.add(requirePresent(requireNonNull(path))));
-        var listed = new Found(named, anchors, presences);
-        for (String node : config.names()) {
+        var listed = new Found(named, anchors, presences, null);
+        for (String node : named.stream().map(File::node).distinct().toList()) {
             listed.of(node).reversed().stream()
                     .findFirst()
                     .ifPresent(highest -> reads.add(requirePresent(highest.path())));
         }
         named.addAll(inParallel(reads));
-        return new Found(List.copyOf(named), Set.copyOf(anchors), Set.copyOf(presences));
+        return new Found(List.copyOf(named), Set.copyOf(anchors), Set.copyOf(presences), rosters.newest(rosterPaths));
     }
 
     private Callable<Optional<File>> requirePresent(String path) {

@@ -1,5 +1,6 @@
 package shardproof.log.raft.admission;
 
+import shardproof.log.raft.Roster;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,20 +13,21 @@ import shardproof.log.raft.Position;
  *
  * @param byNode the marks, by the name of their node
  * @param unread why the reading gave nothing. Unless it is null, no mark is known to be absent.
+ * @param roster the newest, if the members have ever changed
  */
 public record Marks(
         Map<String, Mark> byNode,
         Set<Presence> presences,
-        @Nullable String unread) {
+        @Nullable String unread, @Nullable Roster roster) {
     public static final Marks NONE = new Marks(Map.of());
     public static final Marks NOT_YET = unread("it has not answered yet");
 
     public Marks(Map<String, Mark> byNode) {
-        this(byNode, Set.of(), null);
+        this(byNode, Set.of(), null, null);
     }
 
     static Marks unread(String cause) {
-        return new Marks(Map.of(), Set.of(), cause);
+        return new Marks(Map.of(), Set.of(), cause, null);
     }
 
     public long latestEpoch() {

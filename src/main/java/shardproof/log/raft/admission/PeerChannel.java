@@ -16,7 +16,7 @@ final class PeerChannel {
     private static final Duration SHORTEST_PATIENCE = Duration.ofSeconds(3);
     private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(12);
 
-    private final Supplier<ManagedChannel> dial;
+    
     private final Stopwatch silence = Stopwatch.createUnstarted();
     private Duration patience = SHORTEST_PATIENCE;
     private Duration roundTrip = Duration.ZERO;
@@ -24,11 +24,9 @@ final class PeerChannel {
     private Duration lastTook = Duration.ZERO;
     private long drops;
 
-    PeerChannel(Supplier<ManagedChannel> dial) {
-        this.dial = dial;
-    }
+    
 
-    synchronized ManagedChannel get() {
+    synchronized ManagedChannel get(Supplier<ManagedChannel> dial) {
         if (channel == null) {
             channel = dial.get();
             silence.reset().start();

@@ -1,5 +1,7 @@
 package shardproof.log.raft.admission;
 
+import java.util.List;
+import shardproof.log.raft.Roster;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,7 @@ import shardproof.log.raft.Position;
  * @param revoked the names that its ledger has revoked, and with which it has no connection left
  * @param receivedBytes all that this run has got on Ratis's own connections
  * @param recovery null unless the node was started with one that is still to be done
+ * @param roster the one on its disk
  */
 public record PeerState(
         String name,
@@ -35,12 +38,20 @@ public record PeerState(
         long doubtedTerm,
         Set<String> revoked,
         long receivedBytes,
-        @Nullable PendingRecovery recovery) {
-    public boolean hasReachedItsTerm() {
+        @Nullable PendingRecovery recovery, Roster roster) {
+    public static List<String> names(List<PeerState> states) {
+return states.stream().map(PeerState::name).toList();
+}
+
+public boolean hasReachedItsTerm() {
         return floor != null && term >= floor.term();
     }
 
-    public boolean hasEntries() {
+    public boolean hasReachedItsFloor() {
+return floor != null && term >= floor.term() && last.reaches(floor.last());
+}
+
+public boolean hasEntries() {
         return !last.equals(Position.EMPTY);
     }
 }

@@ -1,5 +1,6 @@
 package shardproof.log.raft.admission;
 
+import shardproof.log.raft.Roster;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param release null, like {@code markFolder}, from releases up to 0.5.0
  * @param catchUp set by a node that is not open, and wants a barrier
  * @param settled the latest that the asker has heard of, if any
+ * @param roster the newest that the asker has heard of; null from releases up to 0.8.0
  */
 public record PeerStateRequest(
         int version,
@@ -17,7 +19,7 @@ public record PeerStateRequest(
         @Nullable String markFolder,
         String from,
         @Nullable CatchUp catchUp,
-        @Nullable Settled settled) {
+        @Nullable Settled settled, @Nullable Roster roster) {
     static final int VERSION = 2;
 
     /**

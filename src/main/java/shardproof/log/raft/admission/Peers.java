@@ -1,5 +1,8 @@
 package shardproof.log.raft.admission;
 
+import java.util.Collection;
+import shardproof.log.raft.Roster;
+import shardproof.log.raft.Membership;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -73,18 +76,13 @@ public final class Peers implements AutoCloseable {
     private final Map<String, String> refusals = new ConcurrentSkipListMap<>();
 
     private final AtomicReference<@Nullable Settled> settled = new AtomicReference<>();
-    private final Map<String, String> addresses;
+    private final Membership membership;
     private boolean closed;
 
-    public Peers(ReplicaConfig config) {
+    public Peers(ReplicaConfig config, Membership membership) {
         this.config = config;
-        this.addresses = new ConcurrentHashMap<>(config.peers());
+        this.membership = membership;
         this.tls = GrpcUtil.buildSslContextForClient(RatisSettings.tls(config));
-    }
-
-    /** {@code host:port} by name: those of the settings, but for the replacements that have been found. */
-    public Map<String, String> addresses() {
-        return ImmutableSortedMap.copyOf(addresses);
     }
 
     public ServerServiceDefinition service(Function<PeerStateRequest, PeerState> answer) {
@@ -100,6 +98,7 @@ public final class Peers implements AutoCloseable {
                 announced.put(request.from(), request.catchUp().address());
             }
             Optional.ofNullable(request.settled()).ifPresent(this::passOn);
+Optional.ofNullable(request.roster()).ifPresent(this::hear);
             try {
                 reply.onNext(answer.apply(request));
                 reply.onCompleted();
@@ -117,9 +116,11 @@ public final class Peers implements AutoCloseable {
         if (request.version() != PeerStateRequest.VERSION || !config.release().equals(request.release())) {
             return Optional.of("it runs the release " + config.release() + ", and all control nodes must run the same");
         }
-        if (!config.cluster().equals(request.cluster())) {
-            return Optional.of("its control nodes are " + config.names() + ", and all must have the same --controls");
-        }
+Roster own = membership.roster();
+Roster theirs = request.roster();
+if (!config.group().toString().equals(request.cluster()) || theirs == null || own.conflictsWith(theirs)) {
+return Optional.of("its cluster begins with the control nodes " + own.founders() + ". All nodes of a new cluster must have the same --controls, and one that joins later an empty folder");
+}
         if (!config.markFolder().equals(request.markFolder())) {
             return Optional.of("it keeps its marks in " + config.markFolder() + ", and all must have the same --work");
         }
@@ -129,21 +130,29 @@ public final class Peers implements AutoCloseable {
     /** A sentence for each peer that is revoked, or that runs and will not hear this node, each followed by a space. */
     public String refusals() {
         return Stream.concat(
-                        config.others().stream()
-                                .filter(config.revoked()::refuses)
-                                .map(name -> name + " is revoked, so it can neither come back nor be replaced. "),
-                        refusals.entrySet().stream()
+                        membership.others().stream().filter(config.revoked()::refuses)
+                                .map(name -> name + " is revoked, so it cannot come back. "),
+                        refusals.entrySet().stream().filter(refusal -> membership.roster().includes(refusal.getKey()))
                                 .map(refusal -> refusal.getKey() + " refuses this node: " + refusal.getValue() + ". "))
                 .collect(joining());
     }
 
-    /** How long the quickest peers that make a majority with this node have lately taken to answer. */
+    /** Why that peer, which runs, will not hear this node. */
+public Optional<String> refusalBy(String name) {
+return Optional.ofNullable(refusals.get(name));
+}
+
+/** Has the next request to that node dial its address anew. */
+public void hangUp(String name) {
+Optional.ofNullable(channels.get(name)).ifPresent(PeerChannel::drop);
+}
+
+/** How long the quickest peers that make a majority with this node have lately taken to answer. */
     public Duration roundTrip() {
-        return channels.values().stream()
-                .map(PeerChannel::roundTrip)
+        return membership.others().stream().map(channels::get).filter(Objects::nonNull).map(PeerChannel::roundTrip)
                 .filter(Duration::isPositive)
                 .sorted()
-                .limit(config.majority() - 1L)
+                .limit(membership.quorum().majority() - 1L)
                 .reduce(Duration.ZERO, (_, slower) -> slower);
     }
 
@@ -164,8 +173,13 @@ public final class Peers implements AutoCloseable {
 
     /** The states of those that answer in time, but for any that another shows to be revoked. None while peers are distrusted. */
     public List<PeerState> askAll(PeerStateRequest.@Nullable CatchUp catchUp) {
-        return ask(config.others(), catchUp);
-    }
+        return ask(membership.others(), catchUp);
+}
+
+/** The same, but with the nodes that only the settings name, from which this one may learn of a recovery. */
+public List<PeerState> askContacts(PeerStateRequest.@Nullable CatchUp catchUp) {
+return ask(membership.contacts().keySet().stream().filter(name -> !name.equals(config.name())).toList(), catchUp);
+}
 
     /** A second round, which does not wait for the peers that were silent in the first. */
     public List<PeerState> askAgain(List<PeerState> first) {
@@ -176,7 +190,7 @@ public final class Peers implements AutoCloseable {
         var answers = names.stream().map(name -> ask(name, catchUp)).toList();
         AnswerRound.await(
                 answers,
-                config.majority() - 1,
+                membership.quorum().majority() - 1,
                 Comparators.max(GRACE, roundTrip().multipliedBy(GRACE_ROUND_TRIPS)));
         for (int i = 0; i < names.size(); i++) {
             if (!answers.get(i).isDone()) {
@@ -190,19 +204,26 @@ public final class Peers implements AutoCloseable {
         if (config.revoked().distrust().isPresent()) {
             return List.of();
         }
-        return heard.stream()
-                .filter(peer -> !config.revoked().refuses(peer.name()))
-                .toList();
-    }
+        List<PeerState> trusted = heard.stream().filter(peer -> !config.revoked().refuses(peer.name())).toList();
+trusted.forEach(peer -> hear(peer.roster()));
+return trusted;
+}
+
+/** A revoked node could otherwise make itself the only peer that this one has to hear. */
+private void hear(Roster roster) {
+if (config.revoked().distrust().isEmpty()) {
+membership.hear(roster);
+}
+}
 
     public synchronized CompletableFuture<Optional<PeerState>> ask(
             String name, PeerStateRequest.@Nullable CatchUp catchUp) {
-        if (closed || !config.others().contains(name) || config.revoked().refuses(name)) {
+        String address = membership.contacts().get(name);
+if (closed || address == null || name.equals(config.name()) || config.revoked().refuses(name)) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        PeerChannel peer = channels.computeIfAbsent(
-                name, _ -> new PeerChannel(() -> connect(requireNonNull(addresses.get(name)))));
-        ManagedChannel channel = peer.get();
+        PeerChannel peer = channels.computeIfAbsent(name, _ -> new PeerChannel());
+ManagedChannel channel = peer.get(() -> connect(address));
         var took = Stopwatch.createStarted();
         return call(name, channel, catchUp, status -> {
                     note(name, status);
@@ -236,13 +257,14 @@ public final class Peers implements AutoCloseable {
      */
     private void tryAnnounced(String name, PeerChannel old) {
         String address = announced.remove(name);
-        if (address == null || address.equals(addresses.get(name))) {
+        String known = membership.addresses().get(name);
+if (address == null || known == null || address.equals(known)) {
             return;
         }
         ManagedChannel channel = connect(address);
         var _ = call(name, channel, null, _ -> {}).thenAccept(answer -> {
             channel.shutdownNow();
-            if (answer.filter(peer -> !peer.joined()).isPresent() && !address.equals(addresses.put(name, address))) {
+            if (answer.filter(peer -> !peer.joined()).isPresent() && membership.move(name, address)) {
                 old.drop();
                 LOG.warn("{} has been replaced at {}. Change --controls before this node's next start.", name, address);
             }
@@ -255,12 +277,11 @@ public final class Peers implements AutoCloseable {
         var options = CallOptions.DEFAULT.withDeadlineAfter(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         var request = new PeerStateRequest(
                 PeerStateRequest.VERSION,
-                config.cluster(),
+                config.group().toString(),
                 config.release(),
                 config.markFolder(),
                 config.name(),
-                catchUp,
-                settled.get());
+                catchUp, settled.get(), membership.roster());
         var observer = new StreamObserver<PeerState>() {
             @Override
             public void onNext(PeerState report) {

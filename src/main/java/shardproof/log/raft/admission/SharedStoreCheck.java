@@ -1,5 +1,6 @@
 package shardproof.log.raft.admission;
 
+import shardproof.log.raft.Membership;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -13,7 +14,7 @@ import shardproof.log.raft.ReplicaConfig;
  * missing or an endpoint wrong, and a mark in a store that the others do not read protects nothing.
  */
 final class SharedStoreCheck {
-    private final int majority;
+    private final Membership membership;
     private final MarkFiles files;
     private final Presence own;
     private final Map<String, Presence> peers = new HashMap<>();
@@ -22,8 +23,8 @@ final class SharedStoreCheck {
     private volatile boolean shared;
     private boolean tidied;
 
-    SharedStoreCheck(ReplicaConfig config, MarkFiles files) {
-        this.majority = config.majority();
+    SharedStoreCheck(ReplicaConfig config, Membership membership, MarkFiles files) {
+        this.membership = membership;
         this.files = files;
         this.own = new Presence(config.name(), config.issued().getEpochSecond(), UUID.randomUUID());
     }
@@ -51,8 +52,8 @@ final class SharedStoreCheck {
 
     synchronized void meet(List<PeerState> states) {
         states.forEach(peer -> peers.put(peer.name(), peer.presence()));
-        long sharing = 1 + peers.values().stream().filter(stored::contains).count();
-        shared |= stored.contains(own) && sharing >= majority;
+        List<String> sharing = peers.values().stream().filter(stored::contains).map(Presence::name).toList();
+        shared |= stored.contains(own) && membership.isMajorityWith(sharing);
     }
 
     /** {@code expected} says whether this node's presence had been written when the reading began. */

@@ -1,5 +1,7 @@
 package shardproof.log.raft.ratis;
 
+import org.apache.ratis.server.RaftConfiguration;
+import java.util.List;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -41,8 +43,8 @@ final class AppendSerializer implements ServerInterceptor {
     private final RatisMachine machine;
     private final Rejoining rejoining;
 
-    /** Held from the check of a request's term until its entries are in the log's memory, where a vote sees them. */
-    private final Lock turn = new ReentrantLock(true);
+private final Voters voters;
+private final Lock turn;
 
     /** Held until a request's entries are flushed. */
     private final Lock disk = new ReentrantLock(true);
@@ -50,7 +52,9 @@ final class AppendSerializer implements ServerInterceptor {
     /** The term of the latest leader that was told of stored entries, and the highest index that it was told. */
     private volatile Position acknowledged = Position.EMPTY;
 
-    AppendSerializer(Supplier<RaftServer.Division> division, RatisMachine machine, Rejoining rejoining) {
+    AppendSerializer(Supplier<RaftServer.Division> division, RatisMachine machine, Rejoining rejoining, Voters voters) {
+this.voters = voters;
+this.turn = voters.turn;
         this.rejoining = rejoining;
         this.machine = machine;
         this.division = division;
@@ -105,7 +109,10 @@ final class AppendSerializer implements ServerInterceptor {
                     call.close(Status.OK, new Metadata());
                 } else if (!failed) {
                     inTurn(() -> {
-                        if (vote != null && wouldMisjudge(vote)) {
+                        if (vote != null) {
+voters.recognize(vote.getServerRequest().getRequestorId().toStringUtf8(), machine.last(division.get().getRaftLog()));
+}
+if (vote != null && wouldMisjudge(vote)) {
                             refuse("loading a snapshot");
                         } else {
                             super.onHalfClose();
@@ -145,7 +152,9 @@ final class AppendSerializer implements ServerInterceptor {
             CompletableFuture<AppendEntriesReplyProto> flushed;
             turn.lock();
             try {
-                flushed = submit(append);
+                List<RaftConfiguration> kept = voters.following(append.getEntriesList().getLast());
+flushed = submit(append);
+kept.forEach(voters::add);
             } finally {
                 turn.unlock();
             }

@@ -45,7 +45,11 @@ final class ElectionTimeouts implements DivisionProperties {
         mayStand = condition;
     }
 
-    void extendBy(Duration time) {
+    boolean mayStand() {
+return mayStand.getAsBoolean();
+}
+
+void extendBy(Duration time) {
         extra = time;
     }
 

@@ -33,9 +33,9 @@ final class RatisInternals {
         }
     }
 
-    static void call(Object owner, String name, boolean argument) {
+    static void call(Object owner, String name, Class<?> type, Object argument) {
         try {
-            Method method = owner.getClass().getDeclaredMethod(name, boolean.class);
+            Method method = owner.getClass().getDeclaredMethod(name, type);
             method.setAccessible(true);
             method.invoke(owner, argument);
         } catch (ReflectiveOperationException e) {

@@ -1,5 +1,12 @@
 package shardproof.log.raft.ratis;
 
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+import java.io.EOFException;
+import shardproof.log.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import com.google.common.collect.Comparators;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -41,6 +48,7 @@ final class RatisMachine extends BaseStateMachine {
     private static final int ENTRY_OVERHEAD_BYTES = 512;
 
     private final HostedMachine machine;
+private final Consumer<List<LogEntryProto>> replaceVoters;
     private final SnapshotStorage storage = new SnapshotStorage();
     private final AtomicLong bytesSinceSnapshot = new AtomicLong();
     private volatile long snapshotBytes;
@@ -52,7 +60,12 @@ final class RatisMachine extends BaseStateMachine {
     private volatile @Nullable Path incoming;
     private volatile @Nullable String failure;
 
-    RatisMachine(HostedMachine machine) {
+    /** The last that was applied. It is null only up to the end of what releases without changes of members wrote. */
+private volatile @Nullable RaftConfigurationProto configuration;
+
+/** @param replaceVoters see {@link Voters#replaceAll} */
+RatisMachine(HostedMachine machine, Consumer<List<LogEntryProto>> replaceVoters) {
+this.replaceVoters = replaceVoters;
         this.machine = machine;
     }
 
@@ -120,7 +133,10 @@ final class RatisMachine extends BaseStateMachine {
         storage.init(raftStorage);
         SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
         load(snapshot);
-        Position covered = snapshot == null ? Position.EMPTY : Position.of(snapshot.getTermIndex());
+if (snapshot != null) {
+replaceVoters.accept(headers(List.of(snapshot.getFile().getPath())));
+}
+Position covered = snapshot == null ? Position.EMPTY : Position.of(snapshot.getTermIndex());
         LogSegments.joinTo(raftStorage, covered.index());
         LogSegments.protectIfWhole(raftStorage);
         TermFile.raise(raftStorage, covered.term());
@@ -164,8 +180,7 @@ final class RatisMachine extends BaseStateMachine {
             // The count restarts even if the write fails, so that a full disk is not tried again at once.
             bytesSinceSnapshot.set(0);
             TermIndex last = getLastAppliedTermIndex();
-            draft = new SnapshotWriter(
-                    machine.freeze(),
+            draft = new SnapshotWriter(freeze(last.getIndex()),
                     last,
                     storage.getSnapshotFile(last.getTerm(), last.getIndex()).toPath());
             return RaftLog.INVALID_LOG_INDEX;
@@ -177,8 +192,24 @@ final class RatisMachine extends BaseStateMachine {
         return snapshot.getIndex();
     }
 
-    @Override
-    public void close() throws IOException {
+    private Machine.Frozen freeze(long lastIndex) throws IOException {
+RaftConfigurationProto voters = configuration;
+Machine.Frozen state = machine.freeze();
+return out -> {
+if (voters != null) {
+Voters.writeHeader(out, voters, lastIndex);
+}
+state.write(out);
+};
+}
+
+@Override
+public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto applied) {
+configuration = applied;
+}
+
+@Override
+public void close() throws IOException {
         dropDraft();
         super.close();
     }
@@ -200,9 +231,12 @@ final class RatisMachine extends BaseStateMachine {
             RaftLog log = getServer().join().getDivision(getGroupId()).getRaftLog();
             LogSegments.awaitFlushed(log);
             lastBeforeSwap = last(log);
-            for (Path file : files.toList()) {
-                PrivateFiles.sync(file);
-            }
+            List<Path> arrived = files.toList();
+for (Path file : arrived) {
+PrivateFiles.sync(file);
+}
+// The machine turns to the snapshot only later, and the node must not stand meanwhile among its former peers.
+replaceVoters.accept(headers(arrived));
         } catch (IOException e) {
             failure = "cannot flush a snapshot: " + e.getMessage();
             throw new UncheckedIOException(e);
@@ -254,10 +288,26 @@ final class RatisMachine extends BaseStateMachine {
         // The next snapshot from the leader may delete the file once it is open.
         snapshotBytes = Files.size(file);
         try (InputStream in = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES)) {
-            machine.restore(in);
+            configuration = Voters.readHeader(in).map(LogEntryProto::getConfigurationEntry).orElse(null);
+machine.restore(in);
         }
         lastChange = Position.of(snapshot.getTermIndex());
         bytesSinceSnapshot.set(0);
         setLastAppliedTermIndex(snapshot.getTermIndex());
     }
+
+/** Snapshots whose transfer broke off may be among the files. What their headers say was committed all the same. */
+private static List<LogEntryProto> headers(List<Path> files) throws IOException {
+List<LogEntryProto> headers = new ArrayList<>();
+for (Path file : files) {
+if (SnapshotStorage.SNAPSHOT_REGEX.matcher(file.getFileName().toString()).matches()) {
+try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
+Voters.readHeader(in).ifPresent(headers::add);
+} catch (EOFException | InvalidProtocolBufferException cutShort) {
+// Ratis will not install this one.
+}
+}
+}
+return headers;
+}
 }

@@ -1,5 +1,19 @@
 package shardproof.log.raft.ratis;
 
+import org.apache.ratis.server.leader.FollowerInfo;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.ConcurrentHashMap;
+import shardproof.log.raft.Roster;
+import com.google.common.collect.Maps;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.server.leader.LogAppender;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Map;
+import shardproof.log.raft.Quorum;
+import shardproof.log.raft.Membership;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Stopwatch;
@@ -64,7 +78,13 @@ public final class RatisServer implements AutoCloseable {
     /** A batch that a majority holds, and this node has applied or {@linkplain HostedMachine#deferNext deferred}. */
     public record Committed(Position position, List<byte[]> replies) {}
 
-    private final List<String> others;
+    private final String name;
+private final Voters voters;
+
+/** Ratis dials the first address that it is given for a name, for as long as it runs. */
+private final Map<String, String> dialled = new ConcurrentHashMap<>();
+
+
     private final Epoch epoch;
     private final RatisMachine machine;
     private final TermFile termFile;
@@ -86,8 +106,7 @@ public final class RatisServer implements AutoCloseable {
     private CompletableFuture<?> snapshotting = CompletableFuture.completedFuture(null);
 
     public RatisServer(
-            ReplicaConfig config,
-            Path root,
+            ReplicaConfig config, Membership membership, Path root,
             Epoch epoch,
             HostedMachine hosted,
             long minSnapshotGapBytes,
@@ -95,14 +114,15 @@ public final class RatisServer implements AutoCloseable {
             UnaryOperator<NettyServerBuilder> front)
             throws IOException {
         this.rejoining = new Rejoining(Ticker.systemTicker(), endOfPeersLog);
-        this.others = config.others();
+        this.name = config.name();
+this.voters = new Voters(this::division, membership::roster);
         this.epoch = epoch;
-        this.machine = new RatisMachine(hosted);
+        this.machine = new RatisMachine(hosted, voters::replaceAll);
         this.minSnapshotGapBytes = minSnapshotGapBytes;
         this.group = RaftGroupId.valueOf(epoch.id());
         this.termFile = new TermFile(root.resolve(epoch.id().toString()));
         termFile.refill();
-        // Ratis's copy of the member list has no checksum, and would win over the settings. The members never change.
+        // Ratis's copy of the member list has no checksum, and may be ahead of an old log. The log and its snapshot say the same.
         Files.deleteIfExists(root.resolve(epoch.id().toString()).resolve("current/raft-meta.conf"));
         var parameters = new Parameters();
         GrpcConfigKeys.TLS.setConf(parameters, RatisSettings.tls(config));
@@ -111,14 +131,11 @@ public final class RatisServer implements AutoCloseable {
                 parameters,
                 (builder, _) -> front.apply(builder.addTransportFilter(shutdownFilter)
                         .addStreamTracerFactory(inbound)
-                        .intercept(new AppendSerializer(this::division, machine, rejoining))));
-        // Ratis dials the first address it is given for a name, so these win over older ones in the log.
-        List<RaftPeer> peers = config.peers().entrySet().stream()
-                .map(peer -> RaftPeer.newBuilder()
-                        .setId(peer.getKey())
-                        .setAddress(peer.getValue())
-                        .build())
-                .toList();
+                        .intercept(new AppendSerializer(this::division, machine, rejoining, voters))));
+// These are the voters of an empty log, and their addresses win over older ones in the log.
+dialled.putAll(membership.addresses());
+dialled.putIfAbsent(name, config.address());
+List<RaftPeer> peers = Voters.peers(dialled);
         this.server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(config.name()))
                 .setGroup(RaftGroup.valueOf(group, peers))
@@ -135,7 +152,64 @@ public final class RatisServer implements AutoCloseable {
     public void start() throws IOException {
         server.start();
         evictor = Evictor.install(division.getRaftLog());
-    }
+// Ratis lets a node that is joining or leaving vote only once it has heard a leader, whose election may need that vote.
+if (info().getLifeCycleState() == LifeCycle.State.STARTING) {
+RatisInternals.call(division, "startAsPeer", RaftPeerRole.class, RaftPeerRole.FOLLOWER);
+}
+}
+
+/** Gives Ratis the addresses of nodes that are new to it. Returns false if it dials any node at another address. */
+public synchronized boolean introduce(Map<String, String> addresses) {
+Map<String, String> fresh = Map.copyOf(Maps.filterKeys(addresses, node -> !dialled.containsKey(node)));
+server.getServerRpc().addRaftPeers(Voters.peers(fresh));
+dialled.putAll(fresh);
+return dialled.entrySet().containsAll(addresses.entrySet());
+}
+
+/** Those of the last configuration in this node's log, by which Raft counts. */
+public Quorum voters() {
+return voters.current();
+}
+
+/** Where that configuration says they are. */
+public Map<String, String> votersAddresses() {
+return division.getRaftConf().getAllPeers().stream().collect(Collectors.toMap(peer -> peer.getId().toString(), RaftPeer::getAddress));
+}
+
+/** For use once the log reaches the epoch's base, and before this node may stand. */
+public void takeVotersOfEpoch() {
+Roster first = epoch.roster();
+if (first != null && !epoch.base().equals(Position.EMPTY)) {
+voters.beginEpoch(first.members(), epoch.base());
+}
+}
+
+/**
+ * Has Ratis change the voters, and returns once it has done so or given up on a silent newcomer. Only a change of leader
+ * ends its wait for a newcomer that answers and never catches up, so this node steps down after the timeout.
+ */
+public void reconfigure(long term, Map<String, String> members, Duration timeout) {
+var _ = introduce(members);
+var arguments = SetConfigurationRequest.Arguments.newBuilder()
+.setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+.setServersInCurrentConf(Voters.peers(votersAddresses()))
+.setServersInNewConf(Voters.peers(members))
+.build();
+try {
+CompletableFuture<RaftClientReply> reply = server.setConfigurationAsync(new SetConfigurationRequest(client, server.getId(), group, calls.incrementAndGet(), arguments));
+for (var waited = Stopwatch.createStarted(); !reply.isDone() && leads(term); ) {
+if (waited.elapsed().compareTo(timeout) > 0) {
+handOver(null);
+}
+Uninterruptibles.sleepUninterruptibly(POLL);
+}
+} catch (IOException e) {
+throw new NotLeaderException("this node cannot change the members now");
+}
+if (!leads(term)) {
+throw new NotLeaderException("this node no longer leads");
+}
+}
 
     public InboundBytes inbound() {
         return inbound;
@@ -171,14 +245,15 @@ public final class RatisServer implements AutoCloseable {
 
     /** Holds this node's elections back while the condition is false. */
     public void standOnlyIf(BooleanSupplier condition) {
-        timeouts.standOnlyIf(condition);
+        // Ratis closes a node that stands outside its own configuration.
+timeouts.standOnlyIf(() -> condition.getAsBoolean() && voters().after().contains(name));
     }
 
     /** Does what the end of a follower's election timer does. Ratis's public way skips the pre-vote, and could depose a leader. */
     public void stand() {
         synchronized (division) {
-            if (info().isAlive() && info().isFollower()) {
-                RatisInternals.call(division, "changeToCandidate", false);
+            if (info().isAlive() && info().isFollower() && timeouts.mayStand()) {
+                RatisInternals.call(division, "changeToCandidate", boolean.class, false);
             }
         }
     }
@@ -236,18 +311,26 @@ public final class RatisServer implements AutoCloseable {
 
     /** Whether every follower has acknowledged the entry to this node as the leader of that term. */
     public boolean isOnEveryNode(long term, long index) {
-        long[] held = info().getFollowerMatchIndices();
-        return held != null
-                && held.length == others.size()
-                && Arrays.stream(held).allMatch(last -> last >= index)
-                && leads(term);
-    }
+return holders(index).containsAll(voters().besides(name)) && leads(term);
+}
 
-    /** Whether the followers that have acknowledged the entry would be a majority without this node. */
-    public boolean isOnMajorityOfFollowers(long index) {
-        long[] held = info().getFollowerMatchIndices();
-        return held != null && Arrays.stream(held).filter(last -> last >= index).count() > (others.size() + 1) / 2;
-    }
+/** Whether the followers that have acknowledged the entry would be a majority without this node. */
+public boolean isOnMajorityOfFollowers(long index) {
+return voters().isMetBy(holders(index));
+}
+
+private List<String> holders(long index) {
+return List.copyOf(Maps.filterValues(matchIndices(), last -> last >= index).keySet());
+}
+
+/** What each follower has acknowledged, if this node leads. Ratis's public view leaves out the names. */
+private Map<String, Long> matchIndices() {
+var leader = (Optional<?>) RatisInternals.call(RatisInternals.get(division, "role"), "getLeaderState");
+return leader.stream()
+.flatMap(state -> (Stream<?>) RatisInternals.call(state, "getLogAppenders"))
+.map(sender -> ((LogAppender) sender).getFollower())
+.collect(Collectors.toMap(follower -> follower.getId().toString(), FollowerInfo::getMatchIndex, Math::min));
+}
 
     /** Appends a batch and waits for it. Throws {@link NotLeaderException} if the outcome is unknown. */
     public Committed commit(long term, List<byte[]> entries) {
@@ -286,27 +369,18 @@ public final class RatisServer implements AutoCloseable {
      * Another leader starts afresh. Returns whether this one hands over.
      */
     public boolean handOverIfMisled(String follower, long followerIndex) {
-        List<ServerRpcProto> followers =
-                info().getRoleInfoProto().getLeaderInfo().getFollowerInfoList();
-        long[] matched = info().getFollowerMatchIndices();
-        if (matched == null || matched.length != followers.size()) {
-            return false;
-        }
-        boolean misled = false;
-        RaftPeerId successor = null;
-        long best = -1;
-        for (int i = 0; i < matched.length; i++) {
-            RaftPeerId peer = RaftPeerId.valueOf(followers.get(i).getId().getId());
-            if (peer.toString().equals(follower)) {
-                misled = matched[i] > followerIndex;
-            } else if (matched[i] > best) {
-                best = matched[i];
-                successor = peer;
-            }
-        }
-        if (misled) {
-            handOver(best >= division.getRaftLog().getLastCommittedIndex() ? successor : null);
-        }
+Map<String, Long> matched = matchIndices();
+boolean misled = matched.getOrDefault(follower, followerIndex) > followerIndex;
+if (misled) {
+// Ratis hands over to no named successor while the members change.
+boolean changing = !voters().isStable() || !voters().after().containsAll(matched.keySet());
+handOver(matched.entrySet().stream()
+.filter(peer -> !changing && !peer.getKey().equals(follower))
+.filter(peer -> peer.getValue() >= division.getRaftLog().getLastCommittedIndex())
+.max(Map.Entry.comparingByValue())
+.map(peer -> RaftPeerId.valueOf(peer.getKey()))
+.orElse(null));
+}
         return misled;
     }
 
@@ -341,7 +415,7 @@ public final class RatisServer implements AutoCloseable {
     }
 
     public void reconnectAll() {
-        others.forEach(this::reconnect);
+        voters().besides(name).forEach(this::reconnect);
     }
 
     /** Whether the node is in a term that its disk has not taken. Ratis reports no such failure. */

@@ -1,5 +1,7 @@
 package shardproof.log.raft.replica;
 
+import shardproof.log.raft.Roster;
+import shardproof.log.raft.Membership;
 import com.google.common.collect.Comparators;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +32,7 @@ final class AdmissionSeeker {
     private static final String LOOKING = "This node is looking for the other control nodes.";
 
     private final ReplicaConfig config;
+private final Membership membership;
     private final Peers peers;
     private final HighWaterMarkStore marks;
     private final HostedMachine machine;
@@ -48,7 +51,8 @@ final class AdmissionSeeker {
     /** What all nodes together have shown to be lost. It is no less lost once one of them has gone out of sight. */
     private Admission.@Nullable Wait knownLoss;
 
-    AdmissionSeeker(ReplicaConfig config, Peers peers, HighWaterMarkStore marks, HostedMachine machine) {
+    AdmissionSeeker(ReplicaConfig config, Membership membership, Peers peers, HighWaterMarkStore marks, HostedMachine machine) {
+this.membership = membership;
         this.machine = machine;
         this.config = config;
         this.peers = peers;
@@ -81,7 +85,10 @@ final class AdmissionSeeker {
             completeMark(current.epoch(), afterBarrier.get(), first);
             return new Admission.Admit(afterBarrier.get());
         }
-        Admission.Outcome outcome = pollAgain(current, first, early);
+        if (!membership.includesThisNode()) {
+return Admission.outsider(config.name(), membership.roster());
+}
+Admission.Outcome outcome = pollAgain(current, first, early);
         if (outcome instanceof Admission.Wait(String reason, boolean needsRecovery)) {
             return early
                     ? new Admission.Wait(LOOKING, false)
@@ -161,8 +168,7 @@ final class AdmissionSeeker {
     }
 
     boolean isEveryPeerIn(Epoch epoch, List<PeerState> states) {
-        return states.stream().filter(peer -> peer.epoch().equals(epoch)).count()
-                == config.others().size();
+        return states.stream().filter(peer -> peer.epoch().equals(epoch)).map(PeerState::name).toList().containsAll(membership.others());
     }
 
     private Optional<Admission.Wait> barred(PeerState own, List<PeerState> others, Marks found) {
@@ -183,10 +189,11 @@ final class AdmissionSeeker {
 
     private Admission.Outcome pollAgain(Replica current, List<PeerState> first, boolean early)
             throws InterruptedException {
-        int needed = early ? config.names().size() : config.majority();
+        List<String> heard = PeerState.names(first);
+boolean enough = early ? heard.containsAll(membership.others()) : membership.isMajorityWith(heard);
         UUID run = current.state().run();
         Poll begun = poll != null && poll.run().equals(run) ? poll : null;
-        if (begun == null && first.size() + 1 >= needed) {
+        if (begun == null && enough) {
             // The marks are read first: one written later may be ahead of the states with nothing lost.
             begun = new Poll(run, first, marks.beginReading());
         }
@@ -204,10 +211,15 @@ final class AdmissionSeeker {
         if (barred.isPresent()) {
             return barred.get();
         }
-        hear(own, second);
-        Admission.Outcome outcome = givenUp(own.epoch())
+        // The marks and the second round may have brought a newer one.
+Roster roster = membership.roster();
+if (!roster.includes(config.name())) {
+return Admission.outsider(config.name(), roster);
+}
+hear(own, second);
+Admission.Outcome outcome = givenUp(own.epoch())
                 .map(Admission.Outcome.class::cast)
-                .orElseGet(() -> Admission.byPeers(config.names(), own, first, second, found));
+                .orElseGet(() -> Admission.byPeers(roster.quorum(), own, first, second, found));
         inheritDoubt(second);
         if (outcome instanceof Admission.Admit(Floor floor)
                 && own.floor() == null
@@ -225,7 +237,7 @@ final class AdmissionSeeker {
             outcome = new Admission.Wait(knownLoss.reason(), false);
         }
         if (outcome instanceof Admission.Wait && recover != null && !early) {
-            outcome = Admission.byOperator(recover, config.names(), own, Admission.steady(first, second), found);
+            outcome = Admission.byOperator(recover, roster, own, Admission.steady(first, second), found);
         }
         boolean restsOnMarks = outcome instanceof Admission.AdmitByMarks || outcome instanceof Admission.BeginEpoch;
         return restsOnMarks && !marks.isShared() ? Admission.unshared() : outcome;

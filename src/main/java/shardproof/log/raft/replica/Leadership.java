@@ -34,6 +34,7 @@ final class Leadership implements AutoCloseable {
     private final LeadershipListener listener;
     private final Stopwatch sinceLeader = Stopwatch.createUnstarted();
     private String lastLeader = "";
+private volatile @Nullable MemberChanges changes;
     private final CountDownLatch closing = new CountDownLatch(1);
     private final Thread thread =
             Thread.ofPlatform().name("log-leadership").daemon().unstarted(this::run);
@@ -62,7 +63,12 @@ final class Leadership implements AutoCloseable {
         thread.start();
     }
 
-    /** Returns once the listener has let go of a replica that is no longer open. */
+    /** Empty unless this node leads. */
+Optional<MemberChanges> changes() {
+return Optional.ofNullable(changes);
+}
+
+/** Returns once the listener has let go of a replica that is no longer open. */
     void awaitStopped() {
         serving.acquireUninterruptibly();
         serving.release();
@@ -138,19 +144,23 @@ final class Leadership implements AutoCloseable {
 
     private void serve(Replica replica, long term, TermLog log) {
         LOG.info("{} leads in term {}. The cause of the election: {}.", name, term, causeOfElection());
-        try {
-            listener.leading(log);
+        var members = new MemberChanges(name, replica, term, log, peers, marks);
+try {
+changes = members;
+listener.leading(log);
             while (replica.isOpen()
                     && replica.ratis().leads(term)
                     && log.failure().isEmpty()) {
                 log.tellFollowers();
+members.tidy();
                 if (!pause(POLL)) {
                     break;
                 }
             }
         } finally {
             LOG.info("{} no longer leads in term {}: {}.", name, term, causeOfEnd(replica, term, log));
-            seeLeader(name);
+            changes = null;
+seeLeader(name);
             log.close();
             listener.stopped();
         }

@@ -1,5 +1,6 @@
 package shardproof.log.raft.replica;
 
+import shardproof.log.raft.Quorum;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Set;
@@ -26,7 +27,7 @@ final class LeadershipCheck {
     /** A dead peer would otherwise be dialled for every read. */
     private static final Executor AFTER_A_REST = CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS);
 
-    private final ReplicaConfig config;
+    private final String name;
     private final Peers peers;
 
     /** Peers that have yet to answer an earlier request, or rest after one that they failed. */
@@ -35,8 +36,8 @@ final class LeadershipCheck {
     /** A check beside another would find every peer busy, ask nobody, and wait for its whole timeout. */
     private final Lock turn = new ReentrantLock(true);
 
-    LeadershipCheck(ReplicaConfig config, Peers peers) {
-        this.config = config;
+    LeadershipCheck(String name, Peers peers) {
+this.name = name;
         this.peers = peers;
     }
 
@@ -51,14 +52,20 @@ final class LeadershipCheck {
     }
 
     private boolean isFollowed(Replica replica, long term) {
-        var missing = new CountDownLatch(config.majority() - 1);
-        for (String peer : config.others()) {
+        Quorum voters = replica.ratis().voters();
+Set<String> following = ConcurrentHashMap.newKeySet();
+following.add(name);
+var missing = new CountDownLatch(voters.isMetBy(following) ? 0 : 1);
+for (String peer : voters.besides(name)) {
             if (busy.add(peer)) {
                 var _ = peers.ask(peer, null).thenAccept(answer -> {
                     if (answer.filter(report -> wouldFollow(report, replica.epoch(), term))
                             .isPresent()) {
                         busy.remove(peer);
-                        missing.countDown();
+                        following.add(peer);
+if (voters.isMetBy(following)) {
+missing.countDown();
+}
                     } else {
                         AFTER_A_REST.execute(() -> busy.remove(peer));
                     }

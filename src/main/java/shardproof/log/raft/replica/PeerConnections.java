@@ -1,5 +1,6 @@
 package shardproof.log.raft.replica;
 
+import shardproof.log.raft.Membership;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
@@ -22,26 +23,28 @@ import shardproof.log.raft.ratis.RatisServer;
 final class PeerConnections {
     private static final int ROUND_TRIPS = 8;
 
-    private final ReplicaConfig config;
+    
     private final Peers peers;
     private final Map<String, Long> dropsWhenHeard = new HashMap<>();
     private final Set<String> away = new HashSet<>();
     private final Set<String> hungUpOn = new HashSet<>();
-    private final Map<String, RedialTimer> forEntries;
-    private final Map<String, RedialTimer> forVotes;
+    private final Map<String, RedialTimer> forEntries = new HashMap<>();
+    private final Map<String, RedialTimer> forVotes = new HashMap<>();
 
-    PeerConnections(ReplicaConfig config, Peers peers) {
-        this.config = config;
+    PeerConnections(Peers peers) {
         this.peers = peers;
-        forEntries = Maps.toMap(config.others(), _ -> RedialTimer.forEntries(Ticker.systemTicker()));
-        forVotes = Maps.toMap(config.others(), _ -> RedialTimer.forVotes(Ticker.systemTicker()));
     }
 
     void renew(RatisServer ratis, PeerState own, List<PeerState> states) {
         Map<String, Long> received =
                 states.stream().collect(Collectors.toMap(PeerState::name, PeerState::receivedBytes, Math::max));
         Set<String> heard = received.keySet();
-        for (String peer : config.others()) {
+List<String> others = ratis.voters().besides(own.name());
+for (String peer : others) {
+forEntries.computeIfAbsent(peer, _ -> RedialTimer.forEntries(Ticker.systemTicker()));
+forVotes.computeIfAbsent(peer, _ -> RedialTimer.forVotes(Ticker.systemTicker()));
+}
+        for (String peer : others) {
             if (!heard.contains(peer)) {
                 away.add(peer);
                 // While one of its two connections to a follower fails, Ratis leaves every entry queued on the other.
@@ -59,7 +62,7 @@ final class PeerConnections {
                 ratis.reconnect(peer);
             }
         }
-        for (String peer : config.others()) {
+        for (String peer : others) {
             // Until both nodes have reached their terms, elections must fail on any connection.
             boolean couldVote =
                     states.stream().anyMatch(state -> state.name().equals(peer) && state.hasReachedItsTerm());

@@ -1,5 +1,7 @@
 package shardproof.log.raft.replica;
 
+import shardproof.log.raft.Roster;
+import shardproof.log.raft.Membership;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
@@ -35,7 +37,7 @@ import shardproof.log.raft.ratis.RatisServer;
  */
 final class Replica implements AutoCloseable {
     private final String name;
-    private final List<String> names;
+    private final Membership membership;
     private final UUID run = UUID.randomUUID();
     private final ReplicaFolder folder;
     private final Epoch epoch;
@@ -44,8 +46,8 @@ final class Replica implements AutoCloseable {
     private final Revocations revoked;
     private final Supplier<@Nullable PendingRecovery> recovery;
 
-    /** A connection to these nodes may outlast their revocation, until the disk is loaded anew. */
-    private final Set<String> trustedAtLoad;
+/** A connection to any other node may outlast its revocation, until the disk is loaded anew. */
+private final Set<String> refusedAtLoad;
 
     private final VoteFence fence;
     private final RatisServer ratis;
@@ -56,8 +58,7 @@ final class Replica implements AutoCloseable {
     private volatile @Nullable String handOverCause;
 
     Replica(
-            ReplicaConfig config,
-            ReplicaFolder folder,
+            ReplicaConfig config, Membership membership, ReplicaFolder folder,
             HostedMachine machine,
             Peers peers,
             HighWaterMarkStore marks,
@@ -65,18 +66,16 @@ final class Replica implements AutoCloseable {
             long minSnapshotGapBytes)
             throws IOException {
         this.name = config.name();
-        this.names = config.names();
+        this.membership = membership;
         this.folder = folder;
         this.epoch = folder.member().epoch();
         this.marks = marks;
         this.recovery = recovery;
         this.machine = machine;
         this.revoked = config.revoked();
-        trustedAtLoad =
-                config.names().stream().filter(node -> !revoked.refuses(node)).collect(toSet());
+        refusedAtLoad = revokedNodes();
         this.fence = new VoteFence(peers, marks, epoch, () -> ratis().info().getCurrentTerm());
-        this.ratis = new RatisServer(
-                config,
+        this.ratis = new RatisServer(config, membership,
                 folder.prepare(),
                 epoch,
                 machine,
@@ -84,17 +83,40 @@ final class Replica implements AutoCloseable {
                 peer -> peers.ask(peer, null).thenApply(answer -> answer.map(PeerState::last)),
                 server -> server.addService(peers.service(this::answer)).intercept(fence));
         // Voters would refuse it otherwise, in rounds that burden a busy machine. A lone node has none to refuse it.
-        ratis.standOnlyIf(() -> logReachesFloor);
-    }
+        ratis.standOnlyIf(() -> logReachesFloor && isOnItsRoster());
+}
+
+/** A log that lacks the roster's barrier cannot win, and may name other voters than the cluster has. */
+private boolean isOnItsRoster() {
+Roster roster = membership.roster();
+Position last = ratis().last();
+if (last.equals(Position.EMPTY) && !ratis().voters().equals(roster.quorum())) {
+return false;
+}
+return roster.includes(name) && (!roster.wasPublished() || last.reaches(roster.version()));
+}
+
+/** Whether a present or former member has been revoked since this run began. */
+boolean trustsARevokedNode() {
+return !refusedAtLoad.containsAll(revokedNodes());
+}
+
+private Set<String> revokedNodes() {
+Roster roster = membership.roster();
+return Sets.union(roster.addresses().keySet(), roster.removed()).stream().filter(revoked::refuses).collect(toSet());
+}
+
+Revocations revocations() {
+return revoked;
+}
 
     RatisServer ratis() {
         return ratis;
     }
 
-    /** Those of all nodes. */
-    List<String> names() {
-        return names;
-    }
+    Membership membership() {
+return membership;
+}
 
     Epoch epoch() {
         return epoch;
@@ -114,6 +136,7 @@ final class Replica implements AutoCloseable {
         if (hasEntries) {
             // Before any vote, so that a first start that is cut short never looks like a wiped majority.
             folder.markJoined();
+ratis.takeVotersOfEpoch();
         }
         fence.set(floor);
         logReachesFloor = hasEntries;
@@ -152,8 +175,7 @@ final class Replica implements AutoCloseable {
 
     /** Those that gave no answer at the last poll. */
     List<String> absentPeers() {
-        List<String> absent = new ArrayList<>(names);
-        absent.remove(name);
+        List<String> absent = new ArrayList<>(membership.others());
         peerStates.forEach(peer -> absent.remove(peer.name()));
         return absent;
     }
@@ -187,7 +209,7 @@ final class Replica implements AutoCloseable {
     private PeerState answer(PeerStateRequest request) {
         PeerStateRequest.CatchUp catchUp = request.catchUp();
         long term = ratis.info().getCurrentTerm();
-        if (catchUp == null || !catchUp.epoch().equals(epoch.id()) || !open || !ratis.leads(term)) {
+        if (catchUp == null || !catchUp.epoch().equals(epoch.id()) || !membership.welcomes(request.from()) || !open || !ratis.leads(term)) {
             return state();
         }
         Position barrier = null;
@@ -221,8 +243,8 @@ final class Replica implements AutoCloseable {
                 marks.isShared(),
                 marks.access(),
                 machine.doubtedTerm(),
-                Set.copyOf(Sets.difference(revoked.recorded(), trustedAtLoad)),
+                Set.copyOf(Sets.difference(revoked.recorded(), Sets.difference(revokedNodes(), refusedAtLoad))),
                 ratis.inbound().total(),
-                recovery.get());
+                recovery.get(), folder.roster());
     }
 }

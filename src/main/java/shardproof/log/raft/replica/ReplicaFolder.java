@@ -1,5 +1,12 @@
 package shardproof.log.raft.replica;
 
+import java.util.Objects;
+import com.google.common.collect.Maps;
+import com.google.common.base.Splitter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import shardproof.log.raft.Roster;
+import shardproof.log.raft.Membership;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -23,22 +30,28 @@ final class ReplicaFolder implements Closeable {
     private static final String EMPTY = "set-aside-empty";
     private static final int PROBE_BYTES = 8 << 20;
 
-    /** See {@link PeerState} for the fields. */
-    record Member(String cluster, Epoch epoch, boolean joined) {}
+    /**
+ * See {@link PeerState} for the other fields.
+ *
+ * @param cluster the group. Releases up to 0.8.0 add the founders' names in brackets, and give no roster.
+ */
+record Member(String cluster, Epoch epoch, boolean joined, @Nullable Roster roster) {}
 
     private final ReplicaConfig config;
-    private final FolderLock lock;
+    private final Membership membership;
+private final FolderLock lock;
     private volatile Member member;
 
-    private ReplicaFolder(ReplicaConfig config, FolderLock lock) {
+    private ReplicaFolder(ReplicaConfig config, Membership membership, FolderLock lock) {
+this.membership = membership;
         this.config = config;
         this.lock = lock;
-        this.member = new Member(config.cluster(), Epoch.first(config.group()), false);
+        this.member = describe(Epoch.first(config.group()), false);
     }
 
-    static ReplicaFolder open(ReplicaConfig config) throws IOException {
+    static ReplicaFolder open(ReplicaConfig config, Membership membership) throws IOException {
         PrivateFiles.createFolder(config.folder());
-        var folder = new ReplicaFolder(config, FolderLock.acquireOrFail(config.folder()));
+        var folder = new ReplicaFolder(config, membership, FolderLock.acquireOrFail(config.folder()));
         try {
             folder.load();
         } catch (IOException | RuntimeException e) {
@@ -52,7 +65,21 @@ final class ReplicaFolder implements Closeable {
         return member;
     }
 
-    /** The folder for Ratis, made ready for the current epoch. */
+    /** The one that a restart would begin with. */
+Roster roster() {
+return Objects.requireNonNullElseGet(member.roster(), () -> Roster.assumed(config.peers()));
+}
+
+/** Stores the newest roster that this node has heard of. Returns whether the members were others before. */
+boolean remember() throws IOException {
+Roster before = roster();
+if (!membership.roster().equals(before)) {
+save(member.epoch(), member.joined());
+}
+return !roster().quorum().equals(before.quorum());
+}
+
+/** The folder for Ratis, made ready for the current epoch. */
     Path prepare() throws IOException {
         PrivateFiles.createFolder(config.folder());
         PrivateFiles.createFolder(root());
@@ -80,11 +107,13 @@ final class ReplicaFolder implements Closeable {
 
     /** Carries the log over into a new epoch. */
     void found(Epoch epoch) throws IOException {
+membership.enter(epoch);
         save(epoch, true);
     }
 
     /** Starts with an empty log in an epoch that another node began. */
     void adopt(Epoch epoch, boolean keepOldLog) throws IOException {
+membership.enter(epoch);
         setAside(keepOldLog ? "set-aside-epoch-" + member.epoch().id() : EMPTY, epoch);
     }
 
@@ -136,25 +165,44 @@ final class ReplicaFolder implements Closeable {
                 : Optional.empty();
         if (stored.isEmpty()) {
             setAsideDamaged("member.json is missing or fails its checksum");
-        } else if (stored.get().cluster().equals(config.cluster())) {
-            member = stored.get();
-        } else {
-            throw new IOException(
-                    root() + " belongs to the cluster " + stored.get().cluster() + ", not to " + config.cluster()
-                            + ". The names of the control nodes cannot change.");
-        }
-    }
+return;
+}
+Member found = stored.get();
+if (!found.cluster().startsWith(config.group().toString())) {
+throw new IOException(root() + " belongs to the cluster " + found.cluster() + ", not to " + config.group());
+}
+Roster remembered = found.roster() == null ? founders(found) : found.roster();
+membership.resume(found.epoch(), remembered);
+member = new Member(found.cluster(), found.epoch(), found.joined(), remembered);
+}
+
+private Roster founders(Member old) throws IOException {
+String cluster = old.cluster();
+List<String> names = Splitter.on(", ").splitToList(cluster.substring(cluster.indexOf('[') + 1, cluster.length() - 1));
+if (!config.peers().keySet().containsAll(names)) {
+throw new IOException(root() + " belongs to the cluster " + cluster + ", so --controls must list those nodes.");
+}
+Roster listed = Roster.assumed(Maps.filterKeys(config.peers(), names::contains));
+return old.joined() ? listed.confirmed() : listed;
+}
+
+private Member describe(Epoch epoch, boolean joined) {
+return new Member(config.group().toString(), epoch, joined, membership.roster());
+}
 
     private void setAside(String name, Epoch epoch) throws IOException {
         if (Files.exists(root())) {
             FileTrees.deleteIfExists(root().resolveSibling(name));
             PrivateFiles.rename(root(), root().resolveSibling(name));
         }
-        member = new Member(config.cluster(), epoch, false);
+        member = describe(epoch, false);
     }
 
     private void save(Epoch epoch, boolean joined) throws IOException {
-        var next = new Member(config.cluster(), epoch, joined);
+        if (joined) {
+membership.confirm();
+}
+Member next = describe(epoch, joined);
         PrivateFiles.replace(memberFile(), Checksummed.encode(next));
         member = next;
     }

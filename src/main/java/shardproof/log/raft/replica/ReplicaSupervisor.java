@@ -1,5 +1,7 @@
 package shardproof.log.raft.replica;
 
+import shardproof.log.raft.Roster;
+import shardproof.log.raft.Membership;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.base.Ticker;
@@ -53,6 +55,7 @@ final class ReplicaSupervisor {
     private static final Duration STUCK_LOAD = Duration.ofMinutes(15);
 
     private final ReplicaConfig config;
+private final Membership membership;
     private final ReplicaFolder folder;
     private final HostedMachine machine;
     private final Peers peers;
@@ -73,8 +76,7 @@ final class ReplicaSupervisor {
     private final MarkDeputy deputy;
     private @Nullable RestartState restartState;
     private @Nullable Position previousLast;
-    private List<String> revokedAtLoad = List.of();
-    private Map<String, String> addressesAtLoad = Map.of();
+    
 
     /** Whether this node has neither known a leader nor stood since it loaded its disk. */
     private boolean beforeFirstElection;
@@ -84,8 +86,7 @@ final class ReplicaSupervisor {
     private boolean failedToLoad;
 
     ReplicaSupervisor(
-            ReplicaConfig config,
-            ReplicaFolder folder,
+            ReplicaConfig config, Membership membership, ReplicaFolder folder,
             HostedMachine machine,
             Peers peers,
             HighWaterMarkStore marks,
@@ -93,6 +94,7 @@ final class ReplicaSupervisor {
             Runnable awaitListener,
             long minSnapshotGapBytes) {
         this.config = config;
+this.membership = membership;
         this.folder = folder;
         this.machine = machine;
         this.peers = peers;
@@ -100,9 +102,9 @@ final class ReplicaSupervisor {
         this.watchdog = watchdog;
         this.awaitListener = awaitListener;
         this.minSnapshotGapBytes = minSnapshotGapBytes;
-        seeker = new AdmissionSeeker(config, peers, marks, machine);
-        connections = new PeerConnections(config, peers);
-        deputy = new MarkDeputy(config);
+        seeker = new AdmissionSeeker(config, membership, peers, marks, machine);
+        connections = new PeerConnections(peers);
+        deputy = new MarkDeputy(config, membership);
     }
 
     @Nullable
@@ -146,17 +148,15 @@ final class ReplicaSupervisor {
     }
 
     private Duration load() throws IOException {
-        revokedAtLoad = revokedNodes();
-        if (revokedAtLoad.contains(config.name())) {
+        if (config.revoked().refuses(config.name())) {
             say("This node's credential is revoked, so it neither leads nor votes.");
             return AFTER_FAILURE;
         }
         if (suspectDisk) {
             folder.checkWritable();
         }
-        addressesAtLoad = peers.addresses();
         var loading = new Replica(
-                config.withPeers(addressesAtLoad), folder, machine, peers, marks, seeker::pending, minSnapshotGapBytes);
+                config, membership, folder, machine, peers, marks, seeker::pending, minSnapshotGapBytes);
         try {
             watchdog.allow(STUCK_LOAD);
             loading.ratis().start();
@@ -217,14 +217,13 @@ final class ReplicaSupervisor {
         if (ratis.hasLostItsTerm()) {
             throw new IOException("cannot store its term");
         }
-        if (!revokedNodes().equals(revokedAtLoad)) {
+        if (current.trustsARevokedNode()) {
             // Only a handshake checks a certificate, so every connection must be made anew.
             stop();
             say("This node drops its connections, since a control node has been revoked.");
             return Duration.ZERO;
         }
-        if (!peers.addresses().equals(addressesAtLoad)) {
-            // Ratis keeps a peer's first address for as long as it runs.
+        if (!ratis.introduce(membership.addresses())) {
             say("This node drops its connections, since a control node has a new address.");
             stop();
             return Duration.ZERO;
@@ -234,7 +233,12 @@ final class ReplicaSupervisor {
             current.admit(current.floor().get());
         }
         long polledNanos = marks.lease().nowNanos();
-        List<PeerState> states = peers.askAll(current.isOpen() || !seeker.mayAsk(isEarly()) ? null : catchUp(current));
+        List<PeerState> heard = current.isOpen() ? peers.askAll(null) : peers.askContacts(seeker.mayAsk(isEarly()) ? catchUp(current) : null);
+if (folder.remember()) {
+LOG.info("{}: {}", config.name(), describe(folder.roster()));
+}
+Roster roster = membership.roster();
+List<PeerState> states = heard.stream().filter(peer -> roster.includes(peer.name())).toList();
         marks.meet(states);
         current.see(states);
         PeerState own = current.state();
@@ -246,7 +250,7 @@ final class ReplicaSupervisor {
         Duration extra = backOff.next(hasLeader(ratis, own), couldElect(own, states), peers.roundTrip());
         ratis.extendTimeouts(extra);
         current.standIfHeldBack(extra);
-        Optional<Epoch> newer = Admission.superseding(config.majority(), own, states);
+        Optional<Epoch> newer = Admission.superseding(roster.quorum().majority(), own, heard);
         if (newer.isPresent()) {
             say("This node joins the recovery \"" + newer.get().cause() + "\", and sets its own log aside.");
             stop();
@@ -261,11 +265,20 @@ final class ReplicaSupervisor {
             say(superseded.get());
             return REST;
         }
-        current.floor().ifPresent(floor -> seeker.updateMark(current, floor, own, states));
+        if (roster.removed().contains(config.name())) {
+say(Admission.outsider(config.name(), roster));
+if (current.floor().isPresent()) {
+// Only a new run ends an election that this node has called.
+stop();
+restartState = null;
+}
+return AFTER_FAILURE;
+}
+current.floor().ifPresent(floor -> seeker.updateMark(current, floor, own, states));
         if (lag.isStuck(
                 current.isOpen(),
                 ratis.applied(),
-                leadersLast(ratis, own, states),
+                roster.includes(config.name()) ? leadersLast(ratis, own, states) : null,
                 ratis.inbound().ofSnapshot())) {
             throw new IOException("catching up does not end");
         }
@@ -288,7 +301,7 @@ final class ReplicaSupervisor {
                     () -> ratis.commit(own.term(), List.of()).position());
         }
         say(obstacleWhileOpen(states, current.absentPeers()));
-        boolean inTouch = states.size() + 1 >= config.majority();
+        boolean inTouch = membership.isMajorityWith(PeerState.names(states));
         Duration rounds = STUCK_ELECTION.plus(extra.multipliedBy(STUCK_ROUNDS));
         requireEnd(standing, inTouch && ratis.info().isCandidate(), rounds);
         // Each election that a peer calls makes a stuck candidate a follower for a moment.
@@ -321,18 +334,22 @@ final class ReplicaSupervisor {
 
     /** The terms below a floor are climbed by elections that must fail, and these should be quick. */
     private boolean couldElect(PeerState own, List<PeerState> states) {
-        long voters = states.stream()
-                .filter(peer -> peer.epoch().equals(own.epoch()) && peer.hasReachedItsTerm())
-                .count();
-        return own.hasReachedItsTerm() && voters + 1 >= config.majority();
+        List<String> voters = states.stream()
+                .filter(peer -> peer.epoch().equals(own.epoch()) && peer.hasReachedItsTerm()).map(PeerState::name).toList();
+        return own.hasReachedItsTerm() && membership.isMajorityWith(voters);
     }
 
-    private List<String> revokedNodes() {
-        return config.names().stream().filter(config.revoked()::refuses).toList();
-    }
+    private static String describe(Roster roster) {
+Roster.Change change = roster.change();
+return "The control nodes are " + String.join(", ", roster.members().keySet()) + "."
+ + (change == null ? "" : " " + change.by() + " has asked to " + (change.joinsAt() == null ? "remove " : "add ") + change.name() + ".");
+}
 
     private String obstacleWhileOpen(List<PeerState> states, List<String> absent) {
-        if (states.size() + 1 < config.majority()) {
+        if (!membership.includesThisNode()) {
+return Admission.outsider(config.name(), membership.roster()).reason();
+}
+if (!membership.isMajorityWith(PeerState.names(states))) {
             return peers.refusals() + Admission.withoutMajority(absent);
         }
         return marks.failure()

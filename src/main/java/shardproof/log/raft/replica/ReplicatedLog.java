@@ -1,5 +1,8 @@
 package shardproof.log.raft.replica;
 
+import shardproof.log.NotLeaderException;
+import shardproof.log.raft.Roster;
+import shardproof.log.raft.Membership;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -45,7 +48,8 @@ public final class ReplicatedLog implements AutoCloseable {
         Thread.setDefaultUncaughtExceptionHandler(handler);
     }
 
-    private final ReplicaFolder folder;
+    private final Membership membership;
+private final ReplicaFolder folder;
     private final Peers peers;
     private final HighWaterMarkStore marks;
     private final ReplicaSupervisor supervisor;
@@ -60,13 +64,14 @@ public final class ReplicatedLog implements AutoCloseable {
     private ReplicatedLog(ReplicaConfig config, Machine machine, LeadershipListener listener, long minSnapshotGapBytes)
             throws IOException {
         var hosted = new HostedMachine(machine);
-        this.peers = new Peers(config);
-        this.folder = ReplicaFolder.open(config);
-        this.marks = new HighWaterMarkStore(config);
+        this.membership = new Membership(config);
+this.peers = new Peers(config, membership);
+        this.folder = ReplicaFolder.open(config, membership);
+        this.marks = new HighWaterMarkStore(config, membership);
         this.supervisor = new ReplicaSupervisor(
-                config, folder, hosted, peers, marks, watchdog, this::awaitListener, minSnapshotGapBytes);
+                config, membership, folder, hosted, peers, marks, watchdog, this::awaitListener, minSnapshotGapBytes);
         this.leadership = new Leadership(
-                config.name(), supervisor::replica, hosted, marks, peers, new LeadershipCheck(config, peers), listener);
+                config.name(), supervisor::replica, hosted, marks, peers, new LeadershipCheck(config.name(), peers), listener);
     }
 
     /**
@@ -124,10 +129,20 @@ public final class ReplicatedLog implements AutoCloseable {
                         .isPresent();
     }
 
-    /** Where each node's log is reached now, as {@code host:port} by name. */
+    /** Where each member's log is reached now, as {@code host:port} by name. */
     public Map<String, String> addresses() {
-        return peers.addresses();
-    }
+        return membership.addresses();
+}
+
+/** The newest that this node has heard of. */
+public Roster roster() {
+return membership.roster();
+}
+
+/** @throws NotLeaderException unless this node leads */
+public MemberChanges members() {
+return leadership.changes().orElseThrow(() -> new NotLeaderException("this node does not lead"));
+}
 
     /** Never blocks. */
     public ReplicaHealth health() {
@@ -138,8 +153,7 @@ public final class ReplicatedLog implements AutoCloseable {
         }
         DivisionInfo info = replica.ratis().info();
         return new ReplicaHealth(
-                replica.isOpen(),
-                info.getCurrentRole().name().toLowerCase(Locale.ROOT),
+                replica.isOpen() && membership.includesThisNode(), info.getCurrentRole().name().toLowerCase(Locale.ROOT),
                 info.getCurrentTerm(),
                 info.getLastAppliedIndex(),
                 obstacle.reason(),

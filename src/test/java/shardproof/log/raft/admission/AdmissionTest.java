@@ -1,5 +1,7 @@
 package shardproof.log.raft.admission;
 
+import shardproof.log.raft.Quorum;
+import shardproof.log.raft.Roster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -19,7 +21,7 @@ class AdmissionTest {
     @Test
     void theFloorTakesTermAndLogFromDifferentNodes() {
         var others = List.of(report("b", 9, new Position(3, 50)), report("c", 4, new Position(4, 20)));
-        assertThat(Admission.byPeers(NAMES, report("a", 1, Position.EMPTY), others, others, Marks.NONE))
+        assertThat(Admission.byPeers(Quorum.of(NAMES), report("a", 1, Position.EMPTY), others, others, Marks.NONE))
                 .isEqualTo(new Admission.Admit(new Floor(9, new Position(4, 20))));
     }
 
@@ -29,7 +31,7 @@ class AdmissionTest {
         PeerState b = report("b", 1, last);
         var first = List.of(b, report("c", 1, last));
         var second = List.of(b, report("c", 1, last));
-        assertThat(Admission.byPeers(NAMES, report("a", 1, last), first, second, Marks.NONE))
+        assertThat(Admission.byPeers(Quorum.of(NAMES), report("a", 1, last), first, second, Marks.NONE))
                 .isInstanceOfSatisfying(
                         Admission.Wait.class, wait -> assertThat(wait.reason()).contains("waits for c."));
     }
@@ -39,8 +41,7 @@ class AdmissionTest {
         var last = new Position(3, 50);
         var others = List.of(report("b", 3, last));
         var complete = new Mark(0, last, 3L);
-        Function<Mark, Admission.Outcome> withMarkOfC = mark -> Admission.byPeers(
-                NAMES,
+        Function<Mark, Admission.Outcome> withMarkOfC = mark -> Admission.byPeers(Quorum.of(NAMES),
                 report("a", 1, Position.EMPTY),
                 others,
                 others,
@@ -59,7 +60,7 @@ class AdmissionTest {
     void aLoneNodeThatElectedItselfOnAnEmptyDiskHasNoPast() {
         PeerState own = report("a", false, 3, new Position(3, 2));
         Function<Marks, Admission.Outcome> with =
-                marks -> Admission.byPeers(List.of("a"), own, List.of(), List.of(), marks);
+                marks -> Admission.byPeers(Quorum.of(List.of("a")), own, List.of(), List.of(), marks);
 
         assertThat(with.apply(Marks.NONE)).isEqualTo(new Admission.Admit(new Floor(3, Position.EMPTY)));
         assertThat(with.apply(Marks.NOT_YET)).isInstanceOf(Admission.Wait.class);
@@ -82,7 +83,7 @@ class AdmissionTest {
     @Test
     void anAbandonedRecoveryDisplacesNoLog() {
         var last = new Position(1, 5);
-        var abandoned = new Epoch(7, UUID.randomUUID(), "by mistake", last);
+        var abandoned = new Epoch(7, UUID.randomUUID(), "by mistake", last, null);
         var stray = new PeerState(
                 "b",
                 UUID.randomUUID(),
@@ -98,8 +99,7 @@ class AdmissionTest {
                 StoreAccess.UNKNOWN,
                 0,
                 Set.of(),
-                0,
-                null);
+                0, null, Roster.assumed(Map.of()));
         assertThat(Admission.superseding(2, report("a", 2, new Position(2, 9)), List.of(stray)))
                 .isEmpty();
     }
@@ -131,7 +131,6 @@ class AdmissionTest {
                 StoreAccess.UNKNOWN,
                 0,
                 Set.of(),
-                0,
-                null);
+                0, null, Roster.assumed(Map.of()));
     }
 }

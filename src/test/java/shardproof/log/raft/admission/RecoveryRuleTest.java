@@ -1,5 +1,6 @@
 package shardproof.log.raft.admission;
 
+import shardproof.log.raft.Roster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -52,7 +53,7 @@ class RecoveryRuleTest {
 
     private static Admission.Outcome recover(List<PeerState> others, Marks marks, String... lost) {
         return Admission.byOperator(
-                new Recovery("fire", Set.of(lost)), List.of("a", "b", "c"), report("a", OWN), others, marks);
+                new Recovery("fire", Set.of(lost)), Roster.assumed(Map.of("a", "", "b", "", "c", "")), report("a", OWN), others, marks);
     }
 
     private static PeerState report(String name, Position last) {
@@ -72,7 +73,6 @@ class RecoveryRuleTest {
                 StoreAccess.UNKNOWN,
                 0,
                 Set.of(),
-                0,
-                null);
+                0, null, Roster.assumed(Map.of()));
     }
 }

@@ -1,5 +1,6 @@
 package shardproof.log.raft.ratis;
 
+import shardproof.log.raft.Membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -27,8 +28,7 @@ class EvictorTest {
     void theLogClosesWhileItsEvictorWaitsForTheLock(@TempDir Path root) throws Exception {
         try (var cluster = new TestCluster(root, 3)) {
             ReplicaConfig config = cluster.nodes.getFirst().config(null);
-            try (var server = new RatisServer(
-                    config,
+            try (var server = new RatisServer(config, new Membership(config),
                     root.resolve("ratis"),
                     Epoch.first(config.group()),
                     new HostedMachine(new ListMachine()),

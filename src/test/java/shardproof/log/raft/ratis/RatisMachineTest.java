@@ -21,7 +21,7 @@ class RatisMachineTest {
     @Test
     void aBatchFromAnEarlierTermsLogHasNoEffect() throws IOException {
         var list = new ListMachine();
-        var machine = new RatisMachine(new HostedMachine(list));
+        var machine = new RatisMachine(new HostedMachine(list), _ -> {});
         apply(machine, 0, 3, new Batch(0, 2, List.of(entry("stale"))));
         apply(machine, 1, 3, new Batch(0, 3, List.of(entry("current"))));
         assertThat(list.entries()).containsExactly("current");
@@ -32,7 +32,7 @@ class RatisMachineTest {
     @Test
     void anEmptyListingThatEndsAfterTheFirstSnapshotDoesNoHarm() throws IOException {
         var storage = (SimpleStateMachineStorage)
-                new RatisMachine(new HostedMachine(new ListMachine())).getStateMachineStorage();
+                new RatisMachine(new HostedMachine(new ListMachine()), _ -> {}).getStateMachineStorage();
         var first = new SingleFileSnapshotInfo(new FileInfo(Path.of("snapshot.1_7"), null), 1, 7);
 
         storage.updateLatestSnapshot(first);

@@ -1,5 +1,6 @@
 package shardproof.log.raft.ratis;
 
+import shardproof.log.raft.Membership;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -246,8 +247,7 @@ class RatisServerTest {
     }
 
     private void start(UnaryOperator<NettyServerBuilder> front) throws IOException {
-        server = new RatisServer(
-                config,
+        server = new RatisServer(config, new Membership(config),
                 root.resolve("ratis"),
                 Epoch.first(config.group()),
                 hosted,

@@ -1,5 +1,7 @@
 package shardproof.log.raft.replica;
 
+import java.util.Map;
+import shardproof.log.raft.Roster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -77,8 +79,7 @@ class LeadershipCheckTest {
                 StoreAccess.UNKNOWN,
                 0,
                 Set.of(),
-                0,
-                null);
+                0, null, Roster.assumed(Map.of()));
         return LeadershipCheck.wouldFollow(report, EPOCH, 5);
     }
 }

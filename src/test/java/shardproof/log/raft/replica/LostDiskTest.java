@@ -340,7 +340,7 @@ class LostDiskTest {
             Node recovered = cluster.besides(leader).getFirst();
             recovered.stop();
             try (var marks = new HighWaterMarkStore(recovered.config(null))) {
-                marks.raise(new Epoch(1, UUID.randomUUID(), "elsewhere", Position.EMPTY), 1, new Position(1, 1));
+                marks.raise(new Epoch(1, UUID.randomUUID(), "elsewhere", Position.EMPTY, null), 1, new Position(1, 1));
             }
             cluster.await(
                     "the others to close",
@@ -357,7 +357,7 @@ class LostDiskTest {
             // The old node may write over this mark, and the recovered one then restores it.
             try (var marks =
                     new HighWaterMarkStore(cluster.besides(leader).getFirst().config(null))) {
-                marks.raise(new Epoch(1, UUID.randomUUID(), "elsewhere", Position.EMPTY), 1, new Position(1, 1));
+                marks.raise(new Epoch(1, UUID.randomUUID(), "elsewhere", Position.EMPTY, null), 1, new Position(1, 1));
                 cluster.await(
                         "all to close",
                         () -> cluster.nodes.stream().noneMatch(node -> node.isOpen() || node.log != null));
@@ -372,7 +372,7 @@ class LostDiskTest {
         try (var cluster = new TestCluster(root, 3)) {
             ReplicaConfig config = cluster.nodes.getFirst().config(null);
             Epoch old = Epoch.first(config.group());
-            var recovered = new Epoch(1, UUID.randomUUID(), "elsewhere", Position.EMPTY);
+            var recovered = new Epoch(1, UUID.randomUUID(), "elsewhere", Position.EMPTY, null);
             try (var namesake = new HighWaterMarkStore(config)) {
                 namesake.raise(old, 1, new Position(1, 5));
                 cluster.await("the old mark", () -> namesake.holds(old, new Position(1, 5)));

@@ -1,5 +1,6 @@
 package shardproof.log.raft.replica;
 
+import static shardproof.log.raft.replica.LogClients.missing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static shardproof.log.ListMachine.padded;
@@ -39,8 +40,8 @@ class RandomFaultsTest {
     @TempDir
     Path root;
 
-    private final List<String> acknowledged = new CopyOnWriteArrayList<>();
-    private final AtomicBoolean done = new AtomicBoolean();
+    private final LogClients load = new LogClients();
+private final List<String> acknowledged = load.acknowledged;
 
     @ParameterizedTest
     @Execution(CONCURRENT)
@@ -50,7 +51,7 @@ class RandomFaultsTest {
         try (var cluster = new TestCluster(root, size).start();
                 var threads = Executors.newCachedThreadPool()) {
             var clients = cluster.nodes.stream()
-                    .map(node -> threads.submit(() -> client(node)))
+                    .map(node -> threads.submit(() -> load.client(node)))
                     .toList();
             try {
                 cluster.caughtUp();
@@ -65,7 +66,7 @@ class RandomFaultsTest {
                             .isEmpty();
                 }
             } finally {
-                done.set(true);
+                load.done.set(true);
             }
             for (var client : clients) {
                 client.get();
@@ -135,35 +136,4 @@ class RandomFaultsTest {
         }
     }
 
-    private void client(Node node) {
-        for (int n = 0; !done.get(); n++) {
-            TestCluster.sleep(5);
-            ListMachine machine = node.machine;
-            Log log = node.log;
-            if (log == null || !Objects.equals(machine, node.machine)) {
-                continue;
-            }
-            try {
-                List<String> before = List.copyOf(acknowledged);
-                (n % 2 == 0 ? log.confirm() : log.barrier()).join();
-                List<String> seen = machine.entries();
-                // A node that has stopped leading may be reloading its machine.
-                if (log.equals(node.log)) {
-                    assertThat(missing(before, seen))
-                            .as("hidden from a read on %s", node.name)
-                            .isEmpty();
-                }
-                String entry = node.name + "/" + n;
-                log.append(padded(entry, 4000)).join();
-                acknowledged.add(entry);
-            } catch (CompletionException e) {
-                assertThat(e).hasCauseInstanceOf(NotLeaderException.class);
-            }
-        }
-    }
-
-    private static List<String> missing(List<String> expected, List<String> held) {
-        var set = new HashSet<>(held);
-        return expected.stream().filter(entry -> !set.contains(entry)).toList();
-    }
 }

@@ -1,5 +1,7 @@
 package shardproof.log.raft.replica;
 
+import shardproof.log.raft.Membership;
+import shardproof.log.raft.ReplicaConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -13,7 +15,7 @@ class ReplicaFolderTest {
     @Test
     void aLogThatWasSetAsideOutlastsLaterFailures(@TempDir Path root) throws IOException {
         try (var cluster = new TestCluster(root, 1);
-                var folder = ReplicaFolder.open(cluster.nodes.getFirst().config(null))) {
+                var folder = open(cluster.nodes.getFirst().config(null))) {
             Path disk = cluster.nodes.getFirst().folder;
             for (String log : new String[] {"first", "second"}) {
                 Files.createFile(folder.prepare().resolve(log));
@@ -27,4 +29,8 @@ class ReplicaFolderTest {
             assertThat(disk.resolve("set-aside-damaged-3")).doesNotExist();
         }
     }
+
+private static ReplicaFolder open(ReplicaConfig config) throws IOException {
+return ReplicaFolder.open(config, new Membership(config));
+}
 }

@@ -1,0 +1,227 @@
+package shardproof.log.raft.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import shardproof.common.BadInputException;
+import shardproof.log.raft.Quorum;
+import shardproof.log.raft.Roster;
+import shardproof.log.raft.replica.TestCluster.Node;
+
+/** Every node restarts with the settings that it first had, which name no later member. */
+@Tag("slow")
+@Execution(CONCURRENT)
+class MembersTest {
+    private TestCluster cluster;
+    private Node a;
+    private Node b;
+    private Node c;
+
+    @BeforeEach
+    void start(@TempDir Path root) throws IOException {
+        cluster = new TestCluster(root, 3, 3).start();
+        cluster.write("verdict");
+        cluster.agreed();
+        cluster.awaitMarks();
+        a = cluster.nodes.get(0);
+        b = cluster.nodes.get(1);
+        c = cluster.nodes.get(2);
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void everyFounderIsReplacedAndTheirOldDisksOpenNothing() throws IOException {
+        cluster.writeUntilSnapshot(cluster.write());
+        List<Node> founders = List.of(a, b, c);
+        for (Node founder : founders) {
+            founder.backUp();
+        }
+        List<Node> heirs = List.of(added(), added(), added());
+        Node leader = cluster.write();
+        assertThat(founders).contains(leader);
+        cluster.remove(leader);
+        leader.awaitDetail("has been removed");
+        founders.forEach(cluster::remove);
+        cluster.writeUntilSnapshot(cluster.write("void"));
+        cluster.stop();
+
+        for (Node founder : founders) {
+            founder.rollBack();
+            founder.start();
+        }
+        founders.forEach(founder -> founder.awaitDetail("has been removed"));
+        assertThat(cluster.anyLeader()).isEmpty();
+        cluster.stop();
+
+        heirs.get(0).start();
+        heirs.get(1).wipe();
+        heirs.get(1).start();
+        heirs.get(2).start();
+        assertThat(cluster.agreed()).contains("verdict", "void");
+        assertVoters(heirs);
+    }
+
+    @Test
+    void aNodeThatMissedTheChangesVotesForTheNewcomer() throws IOException {
+        c.stop();
+        Node d = added();
+        Node e = added();
+        cluster.remove(a);
+        cluster.remove(b);
+        cluster.write("void");
+        cluster.stop();
+
+        c.start();
+        d.start();
+
+        assertThat(cluster.agreed()).contains("verdict", "void");
+        assertThat(c.replica.roster().members()).containsOnlyKeys(c.name, d.name, e.name);
+    }
+
+    @Test
+    void twoOldMembersDoNotOutvoteTheNewOnes() throws IOException {
+        a.backUp();
+        b.stop();
+        Node d = added();
+        Node e = added();
+        cluster.write("void");
+        cluster.stop();
+        cluster.wipeWork();
+        a.rollBack();
+        a.start();
+        b.start();
+        a.awaitDetail("waits for " + c.name);
+        c.start();
+        a.awaitDetail("waits for " + d.name + ", " + e.name);
+        assertThat(cluster.anyLeader()).isEmpty();
+
+        assertThat(cluster.start().agreed()).contains("verdict", "void");
+        assertVoters(cluster.nodes);
+    }
+
+    @Test
+    void aRevokedNodeIsReplacedAndOneMoreMayFail() throws IOException {
+        c.stop();
+        cluster.revoked.add(c.name);
+        Node d = added();
+        cluster.remove(c);
+        cluster.write("void");
+        a.stop();
+
+        assertThat(cluster.agreed()).contains("verdict", "void");
+        assertThat(d.replica.roster().members()).containsOnlyKeys(a.name, b.name, d.name);
+    }
+
+    @Test
+    void unsafeChangesAreRefused() throws IOException {
+        assertRefused(() -> cluster.remove(a), "add its successor first");
+        assertRefused(() -> cluster.change(members -> members.remove("x", "ana")), "the control nodes are control-0");
+        assertRefused(() -> cluster.change(members -> members.add(a.name, "127.0.0.1:1", "ana")), "a member already");
+        Node d = added();
+        assertThat(cluster.add(d).roster().past()).hasSize(1);
+        cluster.remove(d);
+        assertThat(cluster.remove(d).roster().past()).hasSize(2);
+        assertRefused(() -> cluster.add(d), "never be used again");
+        d.stop();
+        assertThat(cluster.agreed()).containsExactly("verdict");
+    }
+
+    @Test
+    void aRemovalThatWouldLeaveNoMajorityIsRefused() throws IOException {
+        Node d = added();
+        Node e = added();
+        d.stop();
+        e.stop();
+
+        assertRefused(() -> cluster.remove(a), "down or catching up: control-3, control-4");
+
+        assertThat(cluster.remove(e).silent()).containsExactly(d.name);
+    }
+
+    @Test
+    void aNewcomerThatNeverAnswersChangesNothing() {
+        Node d = cluster.newcomer();
+
+        assertRefused(() -> cluster.add(d), "no control node of that name answers");
+
+        assertThat(a.replica.roster().followsAChange()).isFalse();
+    }
+
+    @Test
+    void theAdditionOfANodeThatDiesWhileItCatchesUpIsUndoneAndCanBeRepeated() throws IOException {
+        cluster.writeUntilSnapshot(cluster.write());
+        Node d = cluster.newcomer();
+        cluster.link(d, d).limit(100_000);
+        d.start();
+        var adding = CompletableFuture.runAsync(() -> cluster.add(d), Thread::startVirtualThread);
+        cluster.await("the change", () -> a.replica.roster().change() != null);
+        d.stop();
+        cluster.write("void");
+
+        assertThatThrownBy(adding::join).rootCause().hasMessageContaining("undone");
+
+        assertVoters(List.of(a, b, c));
+        cluster.link(d, d).limit(Long.MAX_VALUE);
+        d.start();
+        assertThat(cluster.add(d).roster().past())
+                .extracting(Roster.Change::undone)
+                .containsExactly(true, false);
+        assertThat(cluster.agreed()).contains("verdict", "void");
+    }
+
+    @Test
+    void aRecoveryFromABackupGoesOnWithThePresentMembers() throws IOException {
+        c.backUp();
+        Node d = added();
+        Node e = added();
+        cluster.remove(a);
+        cluster.remove(b);
+        cluster.stop();
+        c.rollBack();
+        d.wipe();
+        e.wipe();
+        d.start();
+        e.start();
+
+        c.start("a fire", c, d, e);
+
+        assertThat(cluster.agreed()).contains("verdict");
+        assertVoters(List.of(c, d, e));
+        cluster.remove(added());
+    }
+
+    private Node added() throws IOException {
+        Node node = cluster.newcomer();
+        node.start();
+        assertThat(cluster.add(node).roster().members()).containsKey(node.name);
+        return node;
+    }
+
+    private void assertVoters(List<Node> members) {
+        Quorum expected = Quorum.of(members.stream().map(node -> node.name).toList());
+        cluster.await(
+                "the voters " + expected,
+                () -> members.stream()
+                        .allMatch(node -> node.replica.roster().quorum().equals(expected)
+                                && node.awaitLoaded().ratis().voters().equals(expected)));
+    }
+
+    private static void assertRefused(Runnable change, String reason) {
+        assertThatThrownBy(change::run).isInstanceOf(BadInputException.class).hasMessageContaining(reason);
+    }
+}
