@@ -62,14 +62,15 @@ class Api:
 
     def call(self, path: str, body: Json, timeout_s: float, key: str | None = None) -> Json:
         """Tries each node once, beginning with the one that last answered."""
-        for tries_left in reversed(range(len(self.servers))):
+        servers = list(self.servers)
+        for tries_left in reversed(range(len(servers))):
             try:
-                return self.ask(self.servers[self._presumed], path, body, timeout_s, key=key)
+                return self.ask(servers[self._presumed % len(servers)], path, body, timeout_s, key=key)
             except NoAnswer as failure:
                 if not tries_left or failure.status not in (0, 421, 503):
                     time.sleep(0.1)
                     raise
-                self._presumed = (self._presumed + 1) % len(self.servers)
+                self._presumed += 1
         raise AssertionError("no servers")
 
     def health(self, server: str) -> Json:

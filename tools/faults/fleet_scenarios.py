@@ -78,6 +78,65 @@ def restart_controls(fleet: Fleet) -> None:
         node.start()
 
 
+def grow_to_five(fleet: Fleet) -> None:
+    """At 20%, two more control nodes are added, and an old follower restarts with the list of five. Then that is undone."""
+    fleet.at(0.2)
+    leader = fleet.leader()
+    follower = next(node for node in fleet.controls if node is not leader)
+    added = [_new_control(fleet), _new_control(fleet)]
+    fleet.stop([follower], SIGTERM)
+    for node in [*added, follower]:
+        node.start()
+    _expect_to_join(fleet, added, [follower])
+    fleet.stop(added)
+    for node in added:
+        _change_members(fleet, "remove", node.name)
+        fleet.cluster.drop_control(node)
+    fleet.stop([follower])
+    follower.start()
+    _expect_to_join(fleet, [], [follower])
+
+
+def replace_revoked(fleet: Fleet) -> None:
+    """At 20%, a follower is revoked, and a node with a new name takes its place. Then a founder dies, to show that it may."""
+    fleet.at(0.2)
+    leader = fleet.leader()
+    gone = next(node for node in fleet.controls if node is not leader)
+    fleet.stop([gone])
+    added = _new_control(fleet)
+    fleet.cluster.revoke(gone.name)
+    fleet.cluster.drop_control(gone)
+    added.start()
+    _expect_to_join(fleet, [added], [])
+    _change_members(fleet, "remove", gone.name)
+    fleet.stop([leader])
+
+
+def _new_control(fleet: Fleet) -> Node:
+    node = fleet.cluster.add_control()
+    fleet.equip(node)
+    fleet.watch(node)
+    return node
+
+
+def _expect_to_join(fleet: Fleet, added: list[Node], restarted: list[Node]) -> None:
+    """All of them have 30 s, from their start, to lead or follow."""
+    deadline = time.monotonic() + 30
+    for node in added:
+        _change_members(fleet, "add", fleet.cluster.listing(node))
+    joined = fleet.within(deadline - time.monotonic(), lambda: all(map(fleet.cluster.serves, added + restarted)))
+    if not joined or time.monotonic() > deadline:
+        fleet.outcome.acts.append("does not join in time")
+    fleet.note(f"joined after {time.monotonic() - deadline + 30:.0f} s")
+
+
+def _change_members(fleet: Fleet, *words: str) -> None:
+    command = fleet.command("members", *words)
+    command.communicate(timeout=120)
+    if command.returncode:
+        fleet.outcome.acts.append(f"members {words[0]} fails")
+
+
 def cut_one_way(fleet: Fleet, sides: Sides) -> None:
     """For 40 s from 30%, the bytes that some nodes send to others are held back."""
     fleet.at(0.3)
@@ -246,6 +305,8 @@ SCENARIOS = {
     "zone-lost": Scenario(lose_zone, controls=3),
     "leader-killed": Scenario(kill_two_leaders, controls=3),
     "all-controls-killed": Scenario(restart_controls, controls=3),
+    "grow-to-five": Scenario(grow_to_five, controls=3),
+    "replace-revoked": Scenario(replace_revoked, controls=3),
     "leader-deaf": Scenario(partial(cut_one_way, sides=lambda f, leader: (f.controls, [leader])), controls=3),
     "leader-mute": Scenario(partial(cut_one_way, sides=lambda f, leader: ([leader], f.controls)), controls=3),
     "leader-deaf-to-workers": Scenario(partial(cut_one_way, sides=lambda f, leader: (f.workers, [leader])), controls=3),

@@ -12,6 +12,7 @@ from pathlib import Path
 from checker import WORK_STORE_LOSSES
 from hardships import Hardships
 from machines import HUNG_S, Clock, Throttle, small_disk
+from members import Members
 from nodes import Cluster, Node
 from record import Recorder
 from servers import Server
@@ -30,6 +31,7 @@ ON_REQUEST = (
     "* on the wrong node",
     "* without restarts",
     "* amid forget",
+    "change members *",
     SWELLING,
 )
 # Nothing may be answered while these last. A cut is not among them, since a proxy may fail to find a connection's owner.
@@ -62,6 +64,9 @@ class Nemesis:
         self._leader = cluster.controls[0]
         self._followers: list[Node] = []
         self._minority = len(cluster.controls) // 2
+        self._kinds: list[str] = []
+        self._mounts = ExitStack()
+        self._members = Members(cluster, recorder, self._dice, self._equip)
         self._work = FolderStore(cluster.work)
 
     def choose(self, patterns: list[str] | None) -> list[str]:
@@ -75,15 +80,22 @@ class Nemesis:
 
     def equip(self, kinds: list[str], mounts: ExitStack) -> None:
         """Gives the nodes, before they start, the disks and clocks that these faults need."""
-        if any(kind.startswith("fill") for kind in kinds):
-            for folder in [self._cluster.work, *(node.disk for node in self._cluster.nodes)]:
-                mounts.enter_context(small_disk(folder))
-        if any(kind.startswith("jump clock") for kind in kinds):
-            for node in self._cluster.nodes:
-                node.clock = Clock(self._folder / f"{node.name}.clock")
-        if any(kind.startswith(("slow", "hang")) for kind in kinds):
-            for node in self._cluster.controls:
-                node.throttle = Throttle(self._folder / f"{node.name}.delay", node.disk / "log")
+        self._kinds, self._mounts = kinds, mounts
+        if self._deals("fill"):
+            mounts.enter_context(small_disk(self._cluster.work))
+        for node in self._cluster.nodes:
+            self._equip(node)
+
+    def _equip(self, node: Node) -> None:
+        if self._deals("fill"):
+            self._mounts.enter_context(small_disk(node.disk))
+        if self._deals("jump clock"):
+            node.clock = Clock(self._folder / f"{node.name}.clock")
+        if self._deals("slow", "hang") and node in self._cluster.controls:
+            node.throttle = Throttle(self._folder / f"{node.name}.delay", node.disk / "log")
+
+    def _deals(self, *verbs: str) -> bool:
+        return any(kind.startswith(verbs) for kind in self._kinds)
 
     def run(self, count: int, kinds: list[str]) -> None:
         """Deals from a shuffled deck, so that a long run has each kind of fault about equally often."""
@@ -195,6 +207,16 @@ class Nemesis:
             trials.append((f"fill work store beside {verb} {{}}", unmarked, ["followers"]))
         for title, hardship, targets in trials:
             faults |= {title.format(group): partial(inflict, hardship, group) for group in targets}
+        for verb, targets in (
+            ("kill", ["leader", "all nodes"]),
+            ("cut off", ["leader", "followers"]),
+            ("roll back", ["leader", "followers"]),
+            ("wipe", ["followers"]),
+        ):
+            for group in targets:
+                faults[f"change members and {verb} {group}"] = partial(
+                    self._exchange, partial(strike, harms[verb][0], group)
+                )
         for server in self._servers:
             faults |= {f"kill {server.name}": server.kill, f"pause {server.name}": server.pause}
         return faults | {
@@ -216,6 +238,9 @@ class Nemesis:
             "kill leader amid forget": partial(self._forget, Node.kill),
             "pause leader amid forget": partial(self._forget, Node.pause),
         }
+
+    def _exchange(self, harm: Callable[[], None]) -> None:
+        self._members.exchange(self._dice.choice([self._leader, self._followers[-1]]), harm)
 
     def _forget(self, harm: Callable[[Node], None]) -> None:
         with self._workload.only_reading():

@@ -155,22 +155,13 @@ class Cluster:
         self._host = host
         self._ports = {f"control-{number}": FIRST_PORT + 2 * number for number in range(controls)}
         self._proxy_hosts = dict.fromkeys(self._ports, host)
-        self._administer("init", self._controls_option())
-
-        def control(name: str) -> list[str]:
-            listen = f"--listen={host}:{self._ports[name]}"
-            return [
-                listen,
-                self._controls_option(),
-                f"--work={work_url or self.work}",
-                f"--relist-every={relist_every}",
-            ]
-
+        self._members = list(self._ports)
+        self._administer("init", self._controls_option(self._members))
         self.work = folder / "work"
-        self.controls = [self._node(name, "control", name, partial(control, name)) for name in self._ports]
-        for each in self.controls:
-            # Ratis can swallow that error, and then only an election shows it.
-            each.java_option = "-XX:+ExitOnOutOfMemoryError"
+        self._common_options = [f"--work={work_url or self.work}", f"--relist-every={relist_every}"]
+        # The members that a node is started with, if they are not the present ones.
+        self._settings: dict[str, list[str]] = {}
+        self.controls = [self._control(name) for name in self._ports]
         self.workers: list[Node] = []
         self.nodes = list(self.controls)
         for _ in range(workers):
@@ -193,11 +184,54 @@ class Cluster:
         self.nodes.append(worker)
         return worker
 
+    def add_control(self) -> Node:
+        """Gives a node a new name and its credential. It is neither started nor a member."""
+        blocks, place = divmod(2 * len(self._ports), PROXY_OFFSET)
+        name = f"control-{len(self._ports)}"
+        self._ports[name] = FIRST_PORT + 2 * PROXY_OFFSET * blocks + place
+        self._proxy_hosts[name] = self._host
+        self._open_proxies(name)
+        self._administer("add", "--role=control", f"--name={name}", f"--host={self._host}")
+        control = self._control(name)
+        self._members.append(name)
+        self.access.servers.append(self.server(control))
+        self.controls.append(control)
+        self.nodes.append(control)
+        return control
+
+    def drop_control(self, control: Node) -> None:
+        """Leaves a node out of all later starts, faults and requests. The caller ends it."""
+        self._members.remove(control.name)
+        self.access.servers.remove(self.server(control))
+        self.controls.remove(control)
+        self.nodes.remove(control)
+
+    def keep_settings(self, kept: bool) -> None:
+        """While they are kept, the present control nodes restart with the `--controls` of this moment."""
+        self._settings = {name: list(self._members) for name in self._members if kept}
+
+    def listing(self, control: Node) -> str:
+        return f"{control.name}={self._proxy(control.name)}"
+
+    def knows_its_removal(self, control: Node) -> bool:
+        health = self._api.health(self.server(control))
+        return bool(health["state"] == "WAITING" and "has been removed" in health["detail"])
+
+    def revoke(self, name: str) -> None:
+        """Follows docs/operations.md."""
+        self._administer("revoke", f"--name={name}")
+        revoked = (self._credentials / "authority" / "revoked").read_bytes()
+        for node in self.controls:
+            draft = self._folder / "revoked.draft"
+            draft.touch(0o600)
+            draft.write_bytes(revoked)
+            draft.replace(self._credentials / node.name / "revoked")
+
     def proxies(self) -> str:
-        return ",".join(f"https://{self._proxy(each)}" for each in self._ports)
+        return ",".join(f"https://{self._proxy(each)}" for each in self._members)
 
     def server(self, node: Node) -> str:
-        return self.access.servers[self.controls.index(node)]
+        return f"https://{self._host}:{self._ports[node.name]}"
 
     def cut(self, senders: list[Node], receivers: list[Node]) -> None:
         self.network.cuts = self.network.cuts | {(a.name, b.name) for a in senders for b in receivers if a is not b}
@@ -286,6 +320,16 @@ class Cluster:
         for node in self.nodes:
             node.kill()
 
+    def _control(self, name: str) -> Node:
+        def options() -> list[str]:
+            controls = self._controls_option(self._settings.get(name, self._members))
+            return [f"--listen={self._host}:{self._ports[name]}", controls, *self._common_options]
+
+        control = self._node(name, "control", name, options)
+        # Ratis can swallow that error, and then only an election shows it.
+        control.java_option = "-XX:+ExitOnOutOfMemoryError"
+        return control
+
     def _node(self, name: str, role: str, credential: str, options: Callable[[], list[str]]) -> Node:
         words = ["node", role, f"--credential={self._credentials / credential}"]
         return Node(name, self._folder, lambda: [str(self.launcher), *words, *options()], self._recorder)
@@ -300,8 +344,8 @@ class Cluster:
     def _proxy(self, name: str) -> str:
         return f"{self._proxy_hosts[name]}:{self._ports[name] + PROXY_OFFSET}"
 
-    def _controls_option(self) -> str:
-        return "--controls=" + ",".join(f"{name}={self._proxy(name)}" for name in self._ports)
+    def _controls_option(self, names: list[str]) -> str:
+        return "--controls=" + ",".join(f"{name}={self._proxy(name)}" for name in names)
 
     def _open_proxies(self, name: str) -> None:
         for port in (self._ports[name], self._ports[name] + 1):
