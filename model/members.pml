@@ -3,8 +3,7 @@
  * model settles: second rounds, the margin of terms, and faults of the marks. Run it with scripts/model-check.
  *
  * The members go through stages: 0 is {0,1,2}, 2 is {0,1,2,3}, 4 is {1,2,3}, and the odd stages need majorities of both
- * neighbours. A run goes from stage FIRST to stage LAST, and the set CANDIDATES may stand in the second term.
- * Each log entry has a stage, and Raft counts by the last entry's.
+ * neighbours. A run goes from stage FIRST to stage LAST. Each log entry has a stage, and Raft counts by the last entry's.
  * A node that starts cannot trust its log, so admission counts by the newest *roster* that it has heard of. The leader
  * publishes the odd roster, to a majority and the work store, before it logs that stage. It publishes an even one once an
  * entry of that stage is reported. The roster UNDONE has the members of stage FIRST, and follows a change that was given up.
@@ -13,31 +12,42 @@
  * At most one disk is stale at once. With GHOSTS, a node that has been removed may also return with an empty disk.
  * Without MARKS the work store may have been wiped, so it shows no roster either.
  *
+ * To keep runs small, only the set CANDIDATES stands in the second term, and only the set STRUCK forgets.
+ *
  * Each of these must fail:
  *   NO_NOTICE      the leader changes the members, and publishes a roster only afterwards
  *   OWN_ROSTER     a node that starts counts by the roster on its own disk
  *   FEW_KNOW       the leader goes on before a majority has the roster
- *   EARLY_END      the leader publishes the new members before an entry of their stage is reported
  *   NEVER_ENDS     claims that no change is ever completed after a fault, with the newcomer as the leader
  */
 
 #define N 4
 #define TERMS 2
 #define UNDONE 5
+#ifndef STRUCK
+#define STRUCK 15
+#endif
 #ifndef CANDIDATES
 #define CANDIDATES 15
 #endif
 #define me _pid
 #define BIT(n) (1 << (n))
-#define COUNT(s) (((s) & 1) + ((s) >> 1 & 1) + ((s) >> 2 & 1) + ((s) >> 3 & 1))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 
-#define STABLE(s) ((s) == 0 -> 7 : ((s) == 2 -> 15 : 14))
-#define BEFORE(s) ((s) == UNDONE -> STABLE(FIRST) : STABLE((s) & 6))
-#define AFTER(s) ((s) == UNDONE -> STABLE(FIRST) : STABLE(((s) + 1) & 6))
-#define NAMES(s) (BEFORE(s) | AFTER(s))
-#define MOST(nodes, members) (2 * COUNT((nodes) & (members)) > COUNT(members))
-#define IS_MAJORITY(nodes, s) (MOST(nodes, BEFORE(s)) && MOST(nodes, AFTER(s)))
+#if FIRST == 0
+#define FIRST_MEMBERS 7
+#else
+#define FIRST_MEMBERS 15
+#endif
+
+/* By stage, as sets of nodes; and the size of each such set. */
+hidden byte before[6] = { 7, 7, 15, 15, 14, FIRST_MEMBERS };
+hidden byte after[6] = { 7, 15, 15, 14, 14, FIRST_MEMBERS };
+hidden byte size[16] = { 0, 1, 1, 2, 1, 2, 2, 3, 1, 2, 2, 3, 2, 3, 3, 4 };
+
+#define NAMES(s) (before[s] | after[s])
+#define MOST(nodes, members) (2 * size[(nodes) & members] > size[members])
+#define IS_MAJORITY(nodes, s) (MOST(nodes, before[s]) && MOST(nodes, after[s]))
 
 /* A log has a hexadecimal digit for each entry, the first lowest: twice the stage, plus the term. */
 #define LENGTH(l) ((l) > 4095 -> 4 : ((l) > 255 -> 3 : ((l) > 15 -> 2 : ((l) > 0 -> 1 : 0))))
@@ -206,20 +216,17 @@ inline commit(i) {
 #define MAY_BEGIN (notice == STAGE(log[me]) + 1 && IS_MAJORITY(told, notice))
 #endif
 
-#ifdef EARLY_END
-#define ENDED ((STAGE(log[me]) + 1) & 6)
-#define HAS_ENDED (log[me] != 0)
-#else
 #define ENDED STAGE(log[me])
-#define HAS_ENDED (reported[term[me]] && STAGE(reported[term[me]]) == STAGE(log[me]) && !(STAGE(log[me]) & 1))
-#endif
+#define HAS_ENDED (reported[term[me]] && STAGE(reported[term[me]]) == ENDED && !(ENDED & 1))
+
+#define MAY_FORGET (restarts < RESTARTS && STRUCK & BIT(me) && !(stale & ~BIT(me)))
 
 #define EACH(ACTION) :: ACTION(0) :: ACTION(1) :: ACTION(2) :: ACTION(3)
 
 active [N] proctype node() {
 end:
   do
-  :: d_step { CANDIDATES & AFTER(STAGE(log[me])) & BIT(me) && !leads[me] && term[me] == 1 && !closed[me] ->
+  :: d_step { CANDIDATES & after[STAGE(log[me])] & BIT(me) && !leads[me] && term[me] == 1 && !closed[me] ->
        term[me]++; voted[me] = true; votes[me] = BIT(me); checkCaughtUp(me) }
   EACH(VOTE_FOR)
   :: d_step { IS_MAJORITY(votes[me], STAGE(log[me])) ->
@@ -245,10 +252,10 @@ end:
   :: d_step { leads[me] && HAS_ENDED && ENDED > roster[me] -> PUBLISH(ENDED) }
   :: d_step { leads[me] && HAS_ENDED && ENDED == FIRST && roster[me] == FIRST + 1 -> PUBLISH(UNDONE) }
 
-  :: d_step { restarts < RESTARTS && !(stale & ~BIT(me)) -> restarts++; stale = BIT(me); wipe() }
-  :: d_step { restarts < RESTARTS && !(stale & ~BIT(me)) && log[me] -> restarts++; stale = BIT(me); restart();
+  :: d_step { MAY_FORGET -> restarts++; stale = BIT(me); wipe() }
+  :: d_step { MAY_FORGET && log[me] -> restarts++; stale = BIT(me); restart();
        log[me] = PREFIX(log[me], LENGTH(log[me]) - 1) }
-  :: d_step { restarts < RESTARTS && !(stale & ~BIT(me)) && term[me] == 2 && LAST_TERM(log[me]) < 2 ->
+  :: d_step { MAY_FORGET && term[me] == 2 && LAST_TERM(log[me]) < 2 ->
        restarts++; stale = BIT(me); restart(); term[me] = 1 }
 #ifdef GHOSTS
   :: d_step { me == 0 && storedRoster == 4 && term[me] -> wipe() }

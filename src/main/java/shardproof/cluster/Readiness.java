@@ -55,7 +55,7 @@ if (health.state() == NodeHealth.State.WAITING) {
                 allNeedRecovery &= Boolean.TRUE.equals(health.needsRecovery());
             }
         }
-        if (allNeedRecovery) {
+        if (allNeedRecovery && !waiting.isEmpty()) {
             throw new UnavailableException("the cluster runs, but cannot open by itself.\n" + String.join("\n", waiting)
                     + "\nPut the control nodes' folders back, or run 'cluster up' with --recover REASON --from NODE.");
         }

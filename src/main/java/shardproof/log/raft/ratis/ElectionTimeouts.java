@@ -45,9 +45,7 @@ final class ElectionTimeouts implements DivisionProperties {
         mayStand = condition;
     }
 
-    boolean mayStand() {
-return mayStand.getAsBoolean();
-}
+    
 
 void extendBy(Duration time) {
         extra = time;

@@ -245,14 +245,18 @@ throw new NotLeaderException("this node no longer leads");
 
     /** Holds this node's elections back while the condition is false. */
     public void standOnlyIf(BooleanSupplier condition) {
-        // Ratis closes a node that stands outside its own configuration.
-timeouts.standOnlyIf(() -> condition.getAsBoolean() && voters().after().contains(name));
-    }
+        timeouts.standOnlyIf(() -> condition.getAsBoolean() && isVoter());
+}
+
+/** Ratis closes a node that stands outside its own configuration. */
+private boolean isVoter() {
+return voters().after().contains(name);
+}
 
     /** Does what the end of a follower's election timer does. Ratis's public way skips the pre-vote, and could depose a leader. */
     public void stand() {
         synchronized (division) {
-            if (info().isAlive() && info().isFollower() && timeouts.mayStand()) {
+            if (info().isAlive() && info().isFollower() && isVoter()) {
                 RatisInternals.call(division, "changeToCandidate", boolean.class, false);
             }
         }

@@ -83,12 +83,15 @@ private final Set<String> refusedAtLoad;
                 peer -> peers.ask(peer, null).thenApply(answer -> answer.map(PeerState::last)),
                 server -> server.addService(peers.service(this::answer)).intercept(fence));
         // Voters would refuse it otherwise, in rounds that burden a busy machine. A lone node has none to refuse it.
-        ratis.standOnlyIf(() -> logReachesFloor && isOnItsRoster());
+        ratis.standOnlyIf(this::mayStand);
 }
 
 /** A log that lacks the roster's barrier cannot win, and may name other voters than the cluster has. */
-private boolean isOnItsRoster() {
+private boolean mayStand() {
 Roster roster = membership.roster();
+if (!logReachesFloor) {
+return false;
+}
 Position last = ratis().last();
 if (last.equals(Position.EMPTY) && !ratis().voters().equals(roster.quorum())) {
 return false;
@@ -152,9 +155,15 @@ ratis.takeVotersOfEpoch();
     /** Stands for election if the others' pre-votes have kept this node from it for long enough. */
     void standIfHeldBack(Duration extra) {
         if (logReachesFloor && fence.preVotes().takeTurn(extra)) {
-            ratis.stand();
-        }
-    }
+stand();
+}
+}
+
+void stand() {
+if (mayStand()) {
+ratis.stand();
+}
+}
 
     void handOver(String successor, String cause) {
         handOverCause = cause;

@@ -291,7 +291,7 @@ current.floor().ifPresent(floor -> seeker.updateMark(current, floor, own, states
         beforeFirstElection &= ratis.leader().isEmpty();
         if (beforeFirstElection && couldElect(own, states) && hasFirstTurn(own, states)) {
             beforeFirstElection = false;
-            ratis.stand();
+            current.stand();
         }
         if (ratis.leads(own.term())) {
             deputy.fillIn(
