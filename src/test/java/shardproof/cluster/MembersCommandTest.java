@@ -20,7 +20,7 @@ class MembersCommandTest {
     private static final Path LAUNCHER = Path.of("shardproof").toAbsolutePath();
 
     @Test
-    void theLeaderIsReplacedByANodeWithANewName(@TempDir Path folder) throws Exception {
+    void theLeaderIsReplacedByANodeWithANewName(@TempDir Path folder, @TempDir Path elsewhere) throws Exception {
         try (var cluster = TestCluster.start(folder, Map.of(), "--workers", 1)) {
             Api reader = cluster.api(Role.READER);
             String key = reader.call(new Request.Overview()).publicKey();
@@ -30,8 +30,8 @@ class MembersCommandTest {
             Result.of(Result.process(folder, LAUNCHER, "credentials", "add", "--dir", credentials, "--role=control", "--name=heir", "--host", LoopbackPorts.HOST))
                     .expect(0);
             String controls = reader.call(new Request.ListMembers()).controls() + "," + listing;
-            Path log = folder.resolve("heir.log");
-            Process heir = Result.process(folder, LAUNCHER, "node", "control", "--dir", folder.resolve("heir"), "--credential", credentials.resolve("heir"), "--controls", controls, "--work", folder.resolve("work"))
+            Path log = elsewhere.resolve("heir.log");
+            Process heir = Result.process(folder, LAUNCHER, "node", "control", "--dir", elsewhere.resolve("heir"), "--credential", credentials.resolve("heir"), "--controls", controls, "--work", folder.resolve("work"))
                     .redirectErrorStream(true)
                     .redirectOutput(log.toFile())
                     .start();

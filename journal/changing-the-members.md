@@ -1,0 +1,60 @@
+# Adding and removing control nodes
+
+## The problem
+
+The names in `--controls` were the cluster's identity. So revoking one of three nodes ended fault tolerance for good, and three could never become five. The fleet's scenarios `replace-revoked` and `grow-to-five` both ended as "cannot be done".
+
+Ratis can change its members. But [admission](old-disks.md) asks "all nodes", or "a majority and the marks", and a node with an old or empty disk is the last that can say who those are.
+
+## Who a starting node must ask
+
+| Option | Outcome |
+|---|---|
+| A new Ratis group for each set of members, as a recovery makes | Not built. It stops the log at each change, and needs a second protocol for the hand-over. |
+| The members in the node's own log | Fails in the model (`OWN_ROSTER`): a wiped node asks the three old members, and forgets its vote for the newcomer. Two nodes lead one term. |
+| The newest members in any peer's log | Fails the same way (`NO_NOTICE`), when only the newcomer holds the entry that names it. Ratis would refuse that candidate, but we did not want safety to rest on a check that we must loosen (see below). |
+| A roster in the state machine | Dropped on paper. After a restart of all nodes nothing is applied until there is a leader, and a committed entry that is not settled can be lost. |
+| A notice of the change, sent without waiting | Fails (`FEW_KNOW`). |
+| **A roster that is on a majority's disks and in the work store before Ratis hears of the change** | Holds. |
+
+So there are two records. Ratis's configuration, in the log and in each snapshot, says whose votes count. The `Roster` says whom a starting node must hear. It is true by its content, since it names either both sides of a change
+or an outcome that is settled, so any peer or the store may pass it on. Its version is the position of a settled barrier, which orders the rosters of rival leaders without a counter.
+
+One guess was wrong in the harmless direction. We expected the model to fail if the outcome is published before it is settled. It held (5.5 and 7.1 million states), probably because majorities of sets that differ by one node overlap. The code waits all the same.
+
+| `model/members.pml`: four nodes, two terms, one lost disk | States |
+|---|---|
+| Adding, and removing, with any node struck and two candidates | 2.1 and 3.1 million |
+| Adding with the marks, the first leader struck | 4.1 million |
+| Adding and then removing, with four entries and one candidate | 1.4 million |
+| `NO_NOTICE`, `OWN_ROSTER`, `FEW_KNOW` fail after | 21, 150 and 228 thousand |
+
+With every node a candidate, or with the marks and every node struck, the runs had not ended at 5 and 7 million states. Polls are one step here, since `admission.pml` checks the two rounds. So this is evidence, not proof.
+
+## Smaller decisions
+
+- **A newcomer writes its mark before the roster names it.** Otherwise a newcomer that never answers would keep the others from opening after a restart, for want of its mark. Such a node now changes nothing at all.
+- **No `--join`.** Settings are only an assumed roster, which gives way to that of any node that has joined. A newcomer cannot found a rival cluster, since the marks of all names now count, and not only those in its settings.
+- **The founders' names stay in the roster.** A node that was first run alone by mistake has a log of the same group and terms, and Raft would take it for a copy.
+- **A removed name is never used again,** so a node that returns needs no further identity.
+- **A leader hands over before it is removed.** Ratis would close it in the middle of its reply.
+- **Fewer than three is refused.** To replace a node, add first: with one of three dead, the other two and the newcomer are a majority of four.
+- **A recovery takes the newest roster,** whatever the log that it begins from says, and undoes a change under way.
+
+## What the source of Ratis 3.3.0 showed
+
+| Found in | Fact | What we do |
+|---|---|---|
+| `LeaderProtoUtils` | A snapshot that is sent in chunks carries no configuration. | Each snapshot begins with one. It takes effect under the lock of the swap, since the machine loads the file only later. `raft-meta.conf` is still deleted: it has no checksum, and can be ahead of the log. |
+| `VoteContext.checkConf` | A voter refuses a candidate that its log does not name. A node that missed a change and the newcomer could elect nobody. | A node that lacks the roster's barrier counts by the roster until its next entry. It cannot win meanwhile. |
+| `ServerState.updateConfiguration` | A second copy of old entries drops the later configurations, though their entries stay. | They are put back. |
+| `RaftServerImpl.start` | A node that is on only one side of a change does not vote until it has heard a leader. | It is started as a follower. |
+| `LeaderElection` | A candidate outside its own configuration closes its server. | It does not stand. |
+| `LeaderStateImpl.checkProgress` | A newcomer's first answer is overdue before it is asked, given our leader's patience. | It gets 20 s. |
+| `ServerImplUtils` | A server refuses to load in a group that lacks it. This one was found by a test, as a newcomer that never answered once the store had a roster. | The empty log's voters include the node itself. |
+
+## What stays
+
+- If the leader dies in the instant in which only the joining or leaving node holds the change's entry, that node has the best log and cannot be elected. The cluster may then wait until the leader is back, or that node is stopped. No test has met this.
+- A roster in the work store is believed, like a mark. Whoever can write there can stop the cluster, as with a mark of a later epoch.
+- The last 20 changes are shown by `members list`, and each node logs them. They are not in the ledger, so no bundle has them.
