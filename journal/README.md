@@ -169,6 +169,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [A slow link is not a dead one](slow-or-dead-links.md)
 - [Fitting Ratis under the ledger](ratis.md)
 - [A control node that returns with an old or empty disk](old-disks.md)
+- [Adding and removing control nodes](changing-the-members.md)
 - [Marks that cannot mislead](marks-that-cannot-mislead.md)
 - [A majority that is up, answers](a-majority-answers.md)
 - [Reads that wait for no mark](reads-without-marks.md)

@@ -25,7 +25,8 @@ One guess was wrong in the harmless direction. We expected the model to fail if 
 | `model/members.pml`: four nodes, two terms, one lost disk | States |
 |---|---|
 | Adding, and removing, with any node struck and two candidates | 2.1 and 3.1 million |
-| Adding with the marks, the first leader struck | 4.1 million |
+| Adding with the marks, the first leader struck, or a candidate | 4.1 and 9.3 million |
+| Removing with the marks, and the removed node back with an empty disk too | 3.6 million |
 | Adding and then removing, with four entries and one candidate | 1.4 million |
 | `NO_NOTICE`, `OWN_ROSTER`, `FEW_KNOW` fail after | 21, 150 and 228 thousand |
 

@@ -107,8 +107,7 @@ its own work store, the files that a majority of the running nodes put into thei
 | A machine has many times more busy threads than cores | A fail-over takes 2 to 7 s with seven busy threads a core, and longer with more. Elections that keep failing are given up to 8 s more. | Give control nodes cores of their own. |
 | A clock is wrong | No verdict is wrong, but recorded times are. S3 refuses the node, and TLS may. | Set the clock. |
 
-A node that waits says why, in its log and at `GET /v1/node`. The names and the number of the control nodes are fixed for
-a cluster's life, but their addresses are not.
+A node that waits says why, in its log and at `GET /v1/node`. [The members can change](changing-the-members.md), and so can their addresses.
 
 ## Epochs
 
@@ -128,11 +127,12 @@ look like a sound majority. They can answer its reads, but permit no deletion, s
 | | `ledger/branch` | The random id under which the witness knows this log. A copy or a rollback gets a new one. |
 | | `ledger/forebears` | The log's earlier branches and their lengths, so that a witness which knows one of those sees no rollback unless it has grown since |
 | | `ledger/witnesses` | The folders in which accounts keep this state's witness |
-| Control node | `log/replica/member.json` | The cluster, the epoch, and whether this disk was ever caught up |
+| Control node | `log/replica/member.json` | The cluster, the epoch, whether this disk was ever caught up, and the roster |
 | | `log/replica/EPOCH/` | Ratis's log and snapshots |
 | | `node.revoked` | The names that the ledger has revoked, which the node refuses from its start and tells its peers. Without this file, the node counts as having lost its folder. |
 | Work store | `evidence/witness/log-CLUSTER/NAME~….json` | That node's high-water marks, of which the highest counts. After a recovery the folder is `log-CLUSTER-epoch-N`. |
 | | `evidence/witness/log-CLUSTER/NAME~….anchor` | Shows that the store has not been wiped since the marks that name it were begun |
 | | `evidence/witness/log-CLUSTER/NAME~….running` | The trace of that node's process and credential, by which the others know that they share its store |
+| | `evidence/witness/log-CLUSTER/members-….roster` | Who the control nodes are, once they have changed |
 | | `evidence/witness/revoked-CLUSTER/NAME` | The notice that this credential is revoked |
 | | `evidence/witness/log-CLUSTER/NAME.probe` | A trial write, made while the leader cannot write its mark |
