@@ -113,8 +113,10 @@ public final class MemberChanges {
                 () -> {
                     turn.lock();
                     try {
-                        end();
-                        change.run();
+// A new leader may not have heard the last roster yet.
+var _ = peers.askAll(null);
+end();
+change.run();
                     } finally {
                         membership.endInvitation();
                         turn.unlock();
