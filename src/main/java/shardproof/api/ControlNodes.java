@@ -28,7 +28,8 @@ public record ControlNodes(List<Node> nodes, String controls, List<Change> chang
      * @param url that of a node that was to be added, and null for one that was to be removed
      * @param by the credential that asked for it
      */
-    public record Change(String time, String by, String name, @Nullable String url, Outcome outcome) {}
+    public record Change(
+            String time, String by, String name, @Nullable String url, Outcome outcome) {}
 
     /** How a change has ended. */
     public enum Outcome {

@@ -433,27 +433,27 @@ public sealed interface Request<R> {
     @Route("/v1/overview")
     record Overview() implements Read<Reply.Deployment> {}
 
-/** A request about a cluster's control nodes. A change that has been made already succeeds at once. */
-sealed interface OfMembers<R> extends Request<R> {}
+    /** A request about a cluster's control nodes. A change that has been made already succeeds at once. */
+    sealed interface OfMembers<R> extends Request<R> {}
 
-@Route("/v1/members")
-record ListMembers() implements OfMembers<ControlNodes> {
-@Override
-public Role role() {
-return Role.READER;
-}
-}
+    @Route("/v1/members")
+    record ListMembers() implements OfMembers<ControlNodes> {
+        @Override
+        public Role role() {
+            return Role.READER;
+        }
+    }
 
-/**
- * Makes a running node a member, and answers once it has caught up and votes.
- *
- * @param address {@code HOST[:PORT]} of its API
- */
-@Route("/v1/add-member")
-record AddMember(String name, String address) implements OfMembers<ControlNodes> {}
+    /**
+     * Makes a running node a member, and answers once it has caught up and votes.
+     *
+     * @param address {@code HOST[:PORT]} of its API
+     */
+    @Route("/v1/add-member")
+    record AddMember(String name, String address) implements OfMembers<ControlNodes> {}
 
-@Route("/v1/remove-member")
-record RemoveMember(String name) implements OfMembers<ControlNodes> {}
+    @Route("/v1/remove-member")
+    record RemoveMember(String name) implements OfMembers<ControlNodes> {}
 
     /**
      * Reads the ledger's checkpoint, and compares it with those that the caller has {@code seen}. Any role may thus make

@@ -57,7 +57,7 @@ final class CredentialsCommand {
                     List<String> hosts)
             throws IOException {
         List<Member> members = Member.parseAll(controls);
-Member.requireCount(members.size());
+        Member.requireCount(members.size());
         if (Authority.exists(folder.path)) {
             throw new BadInputException(folder.path + " already holds a cluster's credentials; see 'credentials add'");
         }

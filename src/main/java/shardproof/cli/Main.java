@@ -104,7 +104,7 @@ public final class Main {
         // Running a cluster
         commands.put("cluster", ClusterCommand.class);
         commands.put("node", NodeCommand.class);
-commands.put("members", MembersCommand.class);
+        commands.put("members", MembersCommand.class);
         commands.put("credentials", CredentialsCommand.class);
 
         return commands;

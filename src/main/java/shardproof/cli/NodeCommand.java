@@ -101,8 +101,9 @@ final class NodeCommand {
                 names = "--controls",
                 paramLabel = Member.LIST_FORM,
                 required = true,
-                description = "The control nodes, this one included. Once the cluster exists, only 'members' changes them. Each serves HTTPS on PORT (default: "
-                        + Member.DEFAULT_PORT + ") and the log on PORT+1.")
+                description =
+                        "The control nodes, this one included. Once the cluster exists, only 'members' changes them. Each serves HTTPS on PORT (default: "
+                                + Member.DEFAULT_PORT + ") and the log on PORT+1.")
         String controls;
 
         @Option(

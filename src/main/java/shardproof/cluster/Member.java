@@ -1,9 +1,9 @@
 package shardproof.cluster;
 
-import java.util.Map;
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import shardproof.cluster.access.Authority;
 import shardproof.common.BadInputException;
@@ -21,7 +21,7 @@ public record Member(String name, HostAndPort api) {
                 .splitToStream(text)
                 .map(Member::parse)
                 .toList();
-        
+
         if (members.stream().map(Member::name).distinct().count() < members.size()) {
             throw new BadInputException("--controls: each control node needs a name of its own");
         }
@@ -54,15 +54,17 @@ public record Member(String name, HostAndPort api) {
     }
 
     static List<Member> ofLogs(Map<String, String> addresses) {
-return addresses.entrySet().stream().map(log -> ofLog(log.getKey(), log.getValue())).toList();
-}
+        return addresses.entrySet().stream()
+                .map(log -> ofLog(log.getKey(), log.getValue()))
+                .toList();
+    }
 
-static String format(List<Member> members) {
+    static String format(List<Member> members) {
         return members.stream().map(member -> member.name + "=" + member.api).collect(Collectors.joining(","));
     }
 
     /** For a new cluster. A later one passes through the even numbers. */
-public static void requireCount(int controls) {
+    public static void requireCount(int controls) {
         if (controls != 1 && controls != 3 && controls != 5) {
             throw new BadInputException(
                     "--controls: a cluster has 3 or 5 control nodes, or 1 for a trial, not " + controls);
@@ -78,16 +80,16 @@ public static void requireCount(int controls) {
     }
 
     /** Reads {@code NAME=HOST[:PORT]}. */
-public static Member parse(String text) {
+    public static Member parse(String text) {
         List<String> parts = Splitter.on('=').trimResults().splitToList(text);
         if (parts.size() != 2) {
             throw new BadInputException("'" + text + "' is not of the form NAME=HOST:PORT");
         }
         return of(parts.getFirst(), parts.getLast());
-}
+    }
 
-static Member of(String name, String address) {
-var member = new Member(name, parseAddress(address, DEFAULT_PORT));
+    static Member of(String name, String address) {
+        var member = new Member(name, parseAddress(address, DEFAULT_PORT));
         Authority.validate(member.name, List.of(member.api.getHost()));
         return member;
     }

@@ -32,7 +32,8 @@ final class MembersService implements Service {
         if (!(plain instanceof Request.OfMembers<?> about)) {
             return rest.handle(caller, request);
         }
-        // Like any other request, it is refused if its caller has been revoked, or a recovery may have replaced this cluster.
+        // Like any other request, it is refused if its caller has been revoked, or a recovery may have replaced this
+        // cluster.
         return rest.handle(caller, new Request.Overview())
                 .thenCompose(_ -> answer(caller, about))
                 .thenApply(view -> request.replyType().cast(describe(view)));
@@ -67,7 +68,8 @@ final class MembersService implements Service {
 
     private static ControlNodes.Change describe(Roster.Change change, ControlNodes.Outcome outcome) {
         String address = change.joinsAt();
-        String url = address == null ? null : Member.ofLog(change.name(), address).url();
+        String url =
+                address == null ? null : Member.ofLog(change.name(), address).url();
         return new ControlNodes.Change(change.time(), change.by(), change.name(), url, outcome);
     }
 

@@ -78,8 +78,8 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
     NodeBackend(String name, ControlNode.Config config, Store store, RevocationList revoked) throws IOException {
         this.revoked = revoked;
         this.name = name;
-this.config = config;
-notices = new RevocationNotices(
+        this.config = config;
+        notices = new RevocationNotices(
                 store,
                 new EvidenceStore(store, config.work()).markFolder() + "revoked-"
                         + config.credential().clusterId() + "/",
@@ -119,10 +119,12 @@ notices = new RevocationNotices(
 
     @Override
     public @Nullable Service service() {
-LeaderService leading = service;
-ReplicatedLog running = replica;
-return leading == null || running == null ? leading : new MembersService(name, running::members, revoked::contains, leading);
-}
+        LeaderService leading = service;
+        ReplicatedLog running = replica;
+        return leading == null || running == null
+                ? leading
+                : new MembersService(name, running::members, revoked::contains, leading);
+    }
 
     @Override
     public Api leader(Token caller, LongConsumer answeredIn) {
@@ -203,12 +205,12 @@ return leading == null || running == null ? leading : new MembersService(name, r
     /** As the log knows them, so that clients and this node's own relay find a newcomer or a replacement. */
     private Stream<Member> members() {
         ReplicatedLog running = replica;
-return (running == null ? config.controls() : Member.ofLogs(running.addresses())).stream();
-}
+        return (running == null ? config.controls() : Member.ofLogs(running.addresses())).stream();
+    }
 
-private Set<String> peers() {
-return members().map(Member::name).filter(peer -> !peer.equals(name)).collect(Collectors.toSet());
-}
+    private Set<String> peers() {
+        return members().map(Member::name).filter(peer -> !peer.equals(name)).collect(Collectors.toSet());
+    }
 
     private List<String> servers() {
         return members().map(Member::url).toList();

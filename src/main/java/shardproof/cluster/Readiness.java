@@ -47,9 +47,9 @@ final class Readiness {
             if (node.url() != null && !revoked.contains(node.name())) {
                 NodeHealth health = health(node.name(), node.url());
                 if (health.servers() != null && !health.servers().contains(node.url())) {
-continue;
-}
-if (health.state() == NodeHealth.State.WAITING) {
+                    continue;
+                }
+                if (health.state() == NodeHealth.State.WAITING) {
                     waiting.add(node.name() + ": " + health.detail());
                 }
                 allNeedRecovery &= Boolean.TRUE.equals(health.needsRecovery());

@@ -149,7 +149,7 @@ final class Coordinator implements Service {
             case Request.Check request -> oblige(caller, () -> check(caller, request));
             case Request.OfFullList<?> request -> change(caller, () -> fullList(caller, request));
             case Request.OfMembers<?> _ -> throw new BadInputException("only a cluster has control nodes");
-case Request.Poll request -> onLoop(() -> poll(request));
+            case Request.Poll request -> onLoop(() -> poll(request));
             case Request.Finish request -> onLoop(() -> finish(request));
             case Request.Finding request -> onLoop(() -> finding(request));
             case Request.Reading request ->

@@ -27,16 +27,40 @@ class MembersCommandTest {
             ClusterFile.Node leader = cluster.leader();
             String listing = "heir=" + LoopbackPorts.HOST + ":" + LoopbackPorts.freeBlock();
             Path credentials = folder.resolve("credentials");
-            Result.of(Result.process(folder, LAUNCHER, "credentials", "add", "--dir", credentials, "--role=control", "--name=heir", "--host", LoopbackPorts.HOST))
+            Result.of(Result.process(
+                            folder,
+                            LAUNCHER,
+                            "credentials",
+                            "add",
+                            "--dir",
+                            credentials,
+                            "--role=control",
+                            "--name=heir",
+                            "--host",
+                            LoopbackPorts.HOST))
                     .expect(0);
             String controls = reader.call(new Request.ListMembers()).controls() + "," + listing;
             Path log = elsewhere.resolve("heir.log");
-            Process heir = Result.process(folder, LAUNCHER, "node", "control", "--dir", elsewhere.resolve("heir"), "--credential", credentials.resolve("heir"), "--controls", controls, "--work", folder.resolve("work"))
+            Process heir = Result.process(
+                            folder,
+                            LAUNCHER,
+                            "node",
+                            "control",
+                            "--dir",
+                            elsewhere.resolve("heir"),
+                            "--credential",
+                            credentials.resolve("heir"),
+                            "--controls",
+                            controls,
+                            "--work",
+                            folder.resolve("work"))
                     .redirectErrorStream(true)
                     .redirectOutput(log.toFile())
                     .start();
             try {
-                assertThat(cluster.run("members", "remove", leader.name()).expect(2).err())
+                assertThat(cluster.run("members", "remove", leader.name())
+                                .expect(2)
+                                .err())
                         .contains("add its successor first");
                 for (Role role : List.of(Role.READER, Role.WORKER)) {
                     assertThatThrownBy(() -> cluster.api(role).call(new Request.RemoveMember(leader.name())))
@@ -46,7 +70,9 @@ class MembersCommandTest {
                 assertThat(cluster.run("members", "add", listing).expect(0).out())
                         .containsPattern("heir .* follower")
                         .contains("make their number odd");
-                assertThat(cluster.run("members", "remove", leader.name()).expect(0).out())
+                assertThat(cluster.run("members", "remove", leader.name())
+                                .expect(0)
+                                .out())
                         .containsPattern("operator +remove " + leader.name() + " +done");
 
                 TestCluster.awaitLog(leader, "This node has been removed");
@@ -54,7 +80,11 @@ class MembersCommandTest {
                 cluster.down().expect(0);
                 cluster.up().expect(0);
                 ControlNodes members = reader.call(new Request.ListMembers());
-                assertThat(members.nodes()).extracting(ControlNodes.Node::name).hasSize(3).contains("heir").doesNotContain(leader.name());
+                assertThat(members.nodes())
+                        .extracting(ControlNodes.Node::name)
+                        .hasSize(3)
+                        .contains("heir")
+                        .doesNotContain(leader.name());
                 cluster.signal("KILL", cluster.node(members.nodes().getFirst().name()));
                 assertThat(reader.call(new Request.Overview()).publicKey()).isEqualTo(key);
             } finally {

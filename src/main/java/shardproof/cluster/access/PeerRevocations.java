@@ -33,7 +33,8 @@ public final class PeerRevocations implements Revocations {
     /** @param unmarked see {@link RevocationNotices#unmarked} */
     public PeerRevocations(
             Credential control,
-            Supplier<Set<String>> others, RevocationList list,
+            Supplier<Set<String>> others,
+            RevocationList list,
             RecordedRevocations own,
             Supplier<Optional<List<String>>> unmarked) {
         this.unmarked = unmarked;

@@ -1,7 +1,7 @@
 package shardproof.log.raft;
 
-import org.jspecify.annotations.Nullable;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A line of history. Each recovery by an operator begins a new one from one node's log.
@@ -11,7 +11,12 @@ import java.util.UUID;
  * @param base where the log stood that it began from
  * @param roster its first members, or null if they are the cluster's founders
  */
-public record Epoch(long number, UUID id, String cause, Position base, @Nullable Roster roster) {
+public record Epoch(
+        long number,
+        UUID id,
+        String cause,
+        Position base,
+        @Nullable Roster roster) {
     public static Epoch first(UUID group) {
         return new Epoch(0, group, "", Position.EMPTY, null);
     }

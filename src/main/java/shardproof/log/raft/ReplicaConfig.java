@@ -7,7 +7,6 @@ import com.google.common.collect.ImmutableSortedMap;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import javax.net.ssl.KeyManager;

@@ -86,7 +86,8 @@ class PeerRevocationsTest {
 
     private PeerRevocations start() throws IOException {
         return new PeerRevocations(
-                credential, () -> Set.of("b", "c", "d", "e"),
+                credential,
+                () -> Set.of("b", "c", "d", "e"),
                 new RevocationList(credential),
                 new RecordedRevocations(root),
                 () -> noticesRead ? Optional.of(List.of()) : Optional.empty());

@@ -1,7 +1,5 @@
 package shardproof.log.raft.admission;
 
-import shardproof.log.raft.Roster;
-import shardproof.log.raft.Quorum;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.Comparator;
@@ -15,7 +13,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.log.raft.Epoch;
 import shardproof.log.raft.Position;
+import shardproof.log.raft.Quorum;
 import shardproof.log.raft.Recovery;
+import shardproof.log.raft.Roster;
 
 /**
  * What a closed node may conclude from its peers' states and the work store's marks. These are pure functions. They are
@@ -77,14 +77,18 @@ public final class Admission {
     }
 
     /** What a node that is not on the roster tells its operator. */
-public static Wait outsider(String name, Roster roster) {
-String members = "The control nodes are " + String.join(", ", roster.members().keySet()) + ". ";
-return new Wait(roster.removed().contains(name)
- ? "This node has been removed, and takes no part. " + members + "Stop it, and delete its folder."
- : "This node is not a member. " + members + "Run 'members add' to make it one.", false);
-}
+    public static Wait outsider(String name, Roster roster) {
+        String members =
+                "The control nodes are " + String.join(", ", roster.members().keySet()) + ". ";
+        return new Wait(
+                roster.removed().contains(name)
+                        ? "This node has been removed, and takes no part. " + members
+                                + "Stop it, and delete its folder."
+                        : "This node is not a member. " + members + "Run 'members add' to make it one.",
+                false);
+    }
 
-public static Wait unshared() {
+    public static Wait unshared() {
         return new Wait(
                 "This node's work store does not show what the other control nodes write to theirs. Check that it takes"
                         + " writes, and that all nodes reach the same one: the same mount, or the same S3 endpoint.",
@@ -117,11 +121,13 @@ public static Wait unshared() {
      * <p>If all nodes count, whoever this node promised anything is among them. If a majority does, one of them has a sound
      * disk, and so holds what all nodes knew; the marks, read before the second round, have the rest.
      */
-    public static Outcome byPeers(Quorum quorum, PeerState own, List<PeerState> first, List<PeerState> second, Marks marks) {
-List<String> names = quorum.names();
+    public static Outcome byPeers(
+            Quorum quorum, PeerState own, List<PeerState> first, List<PeerState> second, Marks marks) {
+        List<String> names = quorum.names();
         List<PeerState> heard = with(own, steady(first, second))
-                .filter(node -> node.epoch().equals(own.epoch()) && names.contains(node.name())).toList();
-List<String> absent = names.stream()
+                .filter(node -> node.epoch().equals(own.epoch()) && names.contains(node.name()))
+                .toList();
+        List<String> absent = names.stream()
                 .filter(name -> heard.stream().noneMatch(node -> node.name().equals(name)))
                 .toList();
         if (!quorum.isMetBy(PeerState.names(heard))) {
@@ -221,7 +227,7 @@ List<String> absent = names.stream()
             Recovery recovery, Roster roster, PeerState own, List<PeerState> others, Marks marks) {
         String cause = recovery.reason();
         Quorum quorum = roster.quorum();
-List<String> names = quorum.names();
+        List<String> names = quorum.names();
         if (marks.unread() == null
                 && own.epoch().cause().equals(cause)
                 && !own.last().equals(own.epoch().base())) {
@@ -238,7 +244,8 @@ List<String> names = quorum.names();
         }
         if (!quorum.isMetBy(PeerState.names(with(own, others).toList()))) {
             return new Wait(
-                    "A recovery needs " + quorum.majority() + " control nodes running. They may have empty disks.", false);
+                    "A recovery needs " + quorum.majority() + " control nodes running. They may have empty disks.",
+                    false);
         }
         if (marks.unread() != null) {
             return unread(marks.unread());
@@ -271,7 +278,8 @@ List<String> names = quorum.names();
                         node.recovery() == null ? null : node.recovery().givenUpEpoch()))
                 .filter(Objects::nonNull)
                 .reduce(marks.latestEpoch(), Math::max);
-        return new BeginEpoch(new Epoch(latest + 1, UUID.randomUUID(), cause, own.last(), roster.recovered(latest + 1)));
+        return new BeginEpoch(
+                new Epoch(latest + 1, UUID.randomUUID(), cause, own.last(), roster.recovered(latest + 1)));
     }
 
     /**

@@ -1,7 +1,5 @@
 package shardproof.log.raft.admission;
 
-import shardproof.log.raft.Roster;
-import shardproof.log.raft.Membership;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
@@ -23,8 +21,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import shardproof.log.raft.Epoch;
+import shardproof.log.raft.Membership;
 import shardproof.log.raft.Position;
 import shardproof.log.raft.ReplicaConfig;
+import shardproof.log.raft.Roster;
 
 /**
  * Writes this node's {@link Mark} to the work store, and reads those of all nodes. Every vote and every reported entry
@@ -50,7 +50,7 @@ public final class HighWaterMarkStore implements AutoCloseable {
 
     private final String name;
     private final Membership membership;
-private final MarkFiles files;
+    private final MarkFiles files;
     private final ScheduledExecutorService writer = thread("log-mark-writer");
     private final ScheduledExecutorService reader = thread("log-mark-reader");
     private final ScheduledExecutorService pruner = thread("log-mark-pruner");
@@ -80,12 +80,12 @@ private final MarkFiles files;
     private long commonTerm;
 
     @VisibleForTesting
-public HighWaterMarkStore(ReplicaConfig config) {
-this(config, new Membership(config));
-}
+    public HighWaterMarkStore(ReplicaConfig config) {
+        this(config, new Membership(config));
+    }
 
-public HighWaterMarkStore(ReplicaConfig config, Membership membership) {
-this.membership = membership;
+    public HighWaterMarkStore(ReplicaConfig config, Membership membership) {
+        this.membership = membership;
         name = config.name();
         files = new MarkFiles(config);
         sharing = new SharedStoreCheck(config, membership, files);
@@ -97,13 +97,13 @@ this.membership = membership;
     /** Reads the marks once, for a node that may not run its log yet, and returns the nodes without a complete one. */
     public static List<String> findUnmarked(ReplicaConfig config) throws IOException {
         Marks found = new MarkFiles(config).read().marks();
-Roster roster = Objects.requireNonNullElseGet(found.roster(), () -> Roster.assumed(config.peers()));
-return found.lacking(roster.quorum().names());
-}
+        Roster roster = Objects.requireNonNullElseGet(found.roster(), () -> Roster.assumed(config.peers()));
+        return found.lacking(roster.quorum().names());
+    }
 
-public void publish(Roster roster) throws IOException {
-files.write(roster);
-}
+    public void publish(Roster roster) throws IOException {
+        files.write(roster);
+    }
 
     /** Raises the mark to a committed entry that follows all that this node promised before it last started. */
     public synchronized void raise(Epoch epoch, long term, Position committed) {
@@ -340,17 +340,17 @@ files.write(roster);
             sharing.see(found.presences(), announced);
             lastRead = found;
             take(beganNanos, found.marks());
-Roster known = membership.roster();
-if (known.wasPublished() && (found.roster() == null || known.supersedes(found.roster()))) {
-publish(known);
-}
+            Roster known = membership.roster();
+            if (known.wasPublished() && (found.roster() == null || known.supersedes(found.roster()))) {
+                publish(known);
+            }
         } catch (IOException | RuntimeException e) {
             LOG.debug("The marks cannot be read: {}", cause(e));
         }
     }
 
     private void take(long beganNanos, Marks found) {
-Optional.ofNullable(found.roster()).ifPresent(membership::read);
+        Optional.ofNullable(found.roster()).ifPresent(membership::read);
         lease.seeMarks(beganNanos, found, isShared() && found.presences().contains(sharing.own()));
     }
 

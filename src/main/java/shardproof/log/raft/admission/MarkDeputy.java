@@ -1,6 +1,5 @@
 package shardproof.log.raft.admission;
 
-import shardproof.log.raft.Membership;
 import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import shardproof.log.raft.Epoch;
+import shardproof.log.raft.Membership;
 import shardproof.log.raft.Position;
 import shardproof.log.raft.ReplicaConfig;
 
@@ -27,12 +27,12 @@ public final class MarkDeputy {
     private static final Duration GAP = Duration.ofSeconds(6);
 
     private final ReplicaConfig config;
-private final Membership membership;
+    private final Membership membership;
     private final Stopwatch sinceAttempt = Stopwatch.createUnstarted();
     private @Nullable Thread attempt;
 
     public MarkDeputy(ReplicaConfig config, Membership membership) {
-this.membership = membership;
+        this.membership = membership;
         this.config = config;
     }
 
@@ -44,7 +44,10 @@ this.membership = membership;
     public void fillIn(PeerState own, List<PeerState> others, Marks found, Supplier<Position> barrier) {
         List<String> unmarked = found.lacking(membership.others()).stream()
                 .filter(node -> own.revoked().contains(node))
-                .filter(node -> membership.isMajorityWith(others.stream().filter(peer -> peer.revoked().contains(node)).map(PeerState::name).toList()))
+                .filter(node -> membership.isMajorityWith(others.stream()
+                        .filter(peer -> peer.revoked().contains(node))
+                        .map(PeerState::name)
+                        .toList()))
                 .toList();
         boolean busy =
                 attempt != null && (attempt.isAlive() || sinceAttempt.elapsed().compareTo(GAP) < 0);

@@ -1,9 +1,5 @@
 package shardproof.log.raft.admission;
 
-import java.util.SortedMap;
-import java.util.Comparator;
-import java.util.TreeMap;
-import shardproof.log.raft.Roster;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
@@ -31,6 +27,7 @@ import shardproof.common.Failures;
 import shardproof.log.raft.Checksummed;
 import shardproof.log.raft.Position;
 import shardproof.log.raft.ReplicaConfig;
+import shardproof.log.raft.Roster;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
 
@@ -55,8 +52,12 @@ final class MarkFiles {
 
     private record Anchor(long epoch, String id) {}
 
-    record Found(List<File> files, Set<String> anchors, Set<Presence> presences, @Nullable Roster roster) {
-Marks marks() {
+    record Found(
+            List<File> files,
+            Set<String> anchors,
+            Set<Presence> presences,
+            @Nullable Roster roster) {
+        Marks marks() {
             Map<String, Mark> merged = files.stream().collect(toMap(File::node, File::mark, Mark::merge));
             merged.replaceAll((node, mark) -> of(node).stream()
                             .anyMatch(file -> file.mark().epoch() == mark.epoch()
@@ -85,7 +86,7 @@ Marks marks() {
     private final String prefix;
     private final Pattern markName;
     private final Pattern presenceName;
-private final RosterFiles rosters;
+    private final RosterFiles rosters;
     private volatile @Nullable Anchor anchor;
 
     MarkFiles(ReplicaConfig config) {
@@ -97,7 +98,7 @@ private final RosterFiles rosters;
         this.owner = owner;
         this.config = config;
         prefix = config.markFolder() + "log-" + config.group();
-rosters = new RosterFiles(config.workStore(), prefix + "/");
+        rosters = new RosterFiles(config.workStore(), prefix + "/");
         markName = Pattern.compile(Pattern.quote(prefix) + "(?:" + EPOCH + "(?<epoch>\\d{1,18}))?/(?<node>[^/~]+)"
                 + "(?:~(?<entryTerm>\\d{1,18})~(?<index>-1|\\d{1,18})~(?<term>\\d{1,18}|" + INCOMPLETE
                 + ")(?:_(?<anchor>\\p{XDigit}{16}))?)?\\.json");
@@ -148,10 +149,10 @@ rosters = new RosterFiles(config.workStore(), prefix + "/");
     }
 
     void write(Roster roster) throws IOException {
-rosters.write(roster);
-}
+        rosters.write(roster);
+    }
 
-/** Nobody reads this file. */
+    /** Nobody reads this file. */
     void writeProbe() throws IOException {
         write(prefix + "/" + owner + ".probe", owner);
     }
@@ -214,7 +215,7 @@ rosters.write(roster);
         List<File> named = new ArrayList<>();
         List<Callable<Optional<File>>> reads = new ArrayList<>();
         Set<Presence> presences = new HashSet<>();
-List<String> rosterPaths = new ArrayList<>();
+        List<String> rosterPaths = new ArrayList<>();
         config.workStore().listing().visit(config.markFolder(), PathRange.ALL, file -> {
             Matcher presence = presenceName.matcher(file.path());
             Matcher mark = markName.matcher(file.path());
@@ -224,9 +225,9 @@ List<String> rosterPaths = new ArrayList<>();
             } else if (file.path().startsWith(prefix) && file.path().endsWith(ANCHOR)) {
                 anchors.add(file.path());
             } else if (rosters.owns(file.path())) {
-rosterPaths.add(file.path());
-} else if (mark.matches()) {
-// The marks of former members count too, and so do those of members that this node has not heard of.
+                rosterPaths.add(file.path());
+            } else if (mark.matches()) {
+                // The marks of former members count too, and so do those of members that this node has not heard of.
                 if (mark.group("index") == null) {
                     reads.add(() -> Optional.of(readUnnamed(mark)));
                 } else {

@@ -1,12 +1,12 @@
 package shardproof.log.raft.admission;
 
-import shardproof.log.raft.Roster;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.log.raft.Epoch;
 import shardproof.log.raft.Position;
+import shardproof.log.raft.Roster;
 
 /**
  * What one reading of the work store found.
@@ -18,7 +18,8 @@ import shardproof.log.raft.Position;
 public record Marks(
         Map<String, Mark> byNode,
         Set<Presence> presences,
-        @Nullable String unread, @Nullable Roster roster) {
+        @Nullable String unread,
+        @Nullable Roster roster) {
     public static final Marks NONE = new Marks(Map.of());
     public static final Marks NOT_YET = unread("it has not answered yet");
 

@@ -16,15 +16,12 @@ final class PeerChannel {
     private static final Duration SHORTEST_PATIENCE = Duration.ofSeconds(3);
     private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(12);
 
-    
     private final Stopwatch silence = Stopwatch.createUnstarted();
     private Duration patience = SHORTEST_PATIENCE;
     private Duration roundTrip = Duration.ZERO;
     private @Nullable ManagedChannel channel;
     private Duration lastTook = Duration.ZERO;
     private long drops;
-
-    
 
     synchronized ManagedChannel get(Supplier<ManagedChannel> dial) {
         if (channel == null) {

@@ -1,12 +1,12 @@
 package shardproof.log.raft.admission;
 
 import java.util.List;
-import shardproof.log.raft.Roster;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import shardproof.log.raft.Epoch;
 import shardproof.log.raft.Position;
+import shardproof.log.raft.Roster;
 
 /**
  * What a node tells its peers about itself.
@@ -38,20 +38,21 @@ public record PeerState(
         long doubtedTerm,
         Set<String> revoked,
         long receivedBytes,
-        @Nullable PendingRecovery recovery, Roster roster) {
+        @Nullable PendingRecovery recovery,
+        Roster roster) {
     public static List<String> names(List<PeerState> states) {
-return states.stream().map(PeerState::name).toList();
-}
+        return states.stream().map(PeerState::name).toList();
+    }
 
-public boolean hasReachedItsTerm() {
+    public boolean hasReachedItsTerm() {
         return floor != null && term >= floor.term();
     }
 
     public boolean hasReachedItsFloor() {
-return floor != null && term >= floor.term() && last.reaches(floor.last());
-}
+        return floor != null && term >= floor.term() && last.reaches(floor.last());
+    }
 
-public boolean hasEntries() {
+    public boolean hasEntries() {
         return !last.equals(Position.EMPTY);
     }
 }

@@ -1,8 +1,8 @@
 package shardproof.log.raft.admission;
 
-import shardproof.log.raft.Roster;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import shardproof.log.raft.Roster;
 
 /**
  * A request for a peer's {@link PeerState}.
@@ -19,7 +19,8 @@ public record PeerStateRequest(
         @Nullable String markFolder,
         String from,
         @Nullable CatchUp catchUp,
-        @Nullable Settled settled, @Nullable Roster roster) {
+        @Nullable Settled settled,
+        @Nullable Roster roster) {
     static final int VERSION = 2;
 
     /**

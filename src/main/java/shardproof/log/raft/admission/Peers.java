@@ -1,14 +1,10 @@
 package shardproof.log.raft.admission;
 
-import java.util.Collection;
-import shardproof.log.raft.Roster;
-import shardproof.log.raft.Membership;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
-import com.google.common.collect.ImmutableSortedMap;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.time.Duration;
@@ -41,7 +37,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import shardproof.common.Json;
+import shardproof.log.raft.Membership;
 import shardproof.log.raft.ReplicaConfig;
+import shardproof.log.raft.Roster;
 import shardproof.log.raft.ratis.RatisSettings;
 
 /**
@@ -98,7 +96,7 @@ public final class Peers implements AutoCloseable {
                 announced.put(request.from(), request.catchUp().address());
             }
             Optional.ofNullable(request.settled()).ifPresent(this::passOn);
-Optional.ofNullable(request.roster()).ifPresent(this::hear);
+            Optional.ofNullable(request.roster()).ifPresent(this::hear);
             try {
                 reply.onNext(answer.apply(request));
                 reply.onCompleted();
@@ -116,11 +114,13 @@ Optional.ofNullable(request.roster()).ifPresent(this::hear);
         if (request.version() != PeerStateRequest.VERSION || !config.release().equals(request.release())) {
             return Optional.of("it runs the release " + config.release() + ", and all control nodes must run the same");
         }
-Roster own = membership.roster();
-Roster theirs = request.roster();
-if (!config.group().toString().equals(request.cluster()) || theirs == null || own.conflictsWith(theirs)) {
-return Optional.of("its cluster begins with the control nodes " + own.founders() + ". All nodes of a new cluster must have the same --controls, and one that joins later an empty folder");
-}
+        Roster own = membership.roster();
+        Roster theirs = request.roster();
+        if (!config.group().toString().equals(request.cluster()) || theirs == null || own.conflictsWith(theirs)) {
+            return Optional.of(
+                    "its cluster begins with the control nodes " + own.founders()
+                            + ". All nodes of a new cluster must have the same --controls, and one that joins later an empty folder");
+        }
         if (!config.markFolder().equals(request.markFolder())) {
             return Optional.of("it keeps its marks in " + config.markFolder() + ", and all must have the same --work");
         }
@@ -130,26 +130,31 @@ return Optional.of("its cluster begins with the control nodes " + own.founders()
     /** A sentence for each peer that is revoked, or that runs and will not hear this node, each followed by a space. */
     public String refusals() {
         return Stream.concat(
-                        membership.others().stream().filter(config.revoked()::refuses)
+                        membership.others().stream()
+                                .filter(config.revoked()::refuses)
                                 .map(name -> name + " is revoked, so it cannot come back. "),
-                        refusals.entrySet().stream().filter(refusal -> membership.roster().includes(refusal.getKey()))
+                        refusals.entrySet().stream()
+                                .filter(refusal -> membership.roster().includes(refusal.getKey()))
                                 .map(refusal -> refusal.getKey() + " refuses this node: " + refusal.getValue() + ". "))
                 .collect(joining());
     }
 
     /** Why that peer, which runs, will not hear this node. */
-public Optional<String> refusalBy(String name) {
-return Optional.ofNullable(refusals.get(name));
-}
+    public Optional<String> refusalBy(String name) {
+        return Optional.ofNullable(refusals.get(name));
+    }
 
-/** Has the next request to that node dial its address anew. */
-public void hangUp(String name) {
-Optional.ofNullable(channels.get(name)).ifPresent(PeerChannel::drop);
-}
+    /** Has the next request to that node dial its address anew. */
+    public void hangUp(String name) {
+        Optional.ofNullable(channels.get(name)).ifPresent(PeerChannel::drop);
+    }
 
-/** How long the quickest peers that make a majority with this node have lately taken to answer. */
+    /** How long the quickest peers that make a majority with this node have lately taken to answer. */
     public Duration roundTrip() {
-        return membership.others().stream().map(channels::get).filter(Objects::nonNull).map(PeerChannel::roundTrip)
+        return membership.others().stream()
+                .map(channels::get)
+                .filter(Objects::nonNull)
+                .map(PeerChannel::roundTrip)
                 .filter(Duration::isPositive)
                 .sorted()
                 .limit(membership.quorum().majority() - 1L)
@@ -174,12 +179,16 @@ Optional.ofNullable(channels.get(name)).ifPresent(PeerChannel::drop);
     /** The states of those that answer in time, but for any that another shows to be revoked. None while peers are distrusted. */
     public List<PeerState> askAll(PeerStateRequest.@Nullable CatchUp catchUp) {
         return ask(membership.others(), catchUp);
-}
+    }
 
-/** The same, but with the nodes that only the settings name, from which this one may learn of a recovery. */
-public List<PeerState> askContacts(PeerStateRequest.@Nullable CatchUp catchUp) {
-return ask(membership.contacts().keySet().stream().filter(name -> !name.equals(config.name())).toList(), catchUp);
-}
+    /** The same, but with the nodes that only the settings name, from which this one may learn of a recovery. */
+    public List<PeerState> askContacts(PeerStateRequest.@Nullable CatchUp catchUp) {
+        return ask(
+                membership.contacts().keySet().stream()
+                        .filter(name -> !name.equals(config.name()))
+                        .toList(),
+                catchUp);
+    }
 
     /** A second round, which does not wait for the peers that were silent in the first. */
     public List<PeerState> askAgain(List<PeerState> first) {
@@ -204,26 +213,31 @@ return ask(membership.contacts().keySet().stream().filter(name -> !name.equals(c
         if (config.revoked().distrust().isPresent()) {
             return List.of();
         }
-        List<PeerState> trusted = heard.stream().filter(peer -> !config.revoked().refuses(peer.name())).toList();
-trusted.forEach(peer -> hear(peer.roster()));
-return trusted;
-}
+        List<PeerState> trusted = heard.stream()
+                .filter(peer -> !config.revoked().refuses(peer.name()))
+                .toList();
+        trusted.forEach(peer -> hear(peer.roster()));
+        return trusted;
+    }
 
-/** A revoked node could otherwise make itself the only peer that this one has to hear. */
-private void hear(Roster roster) {
-if (config.revoked().distrust().isEmpty()) {
-membership.hear(roster);
-}
-}
+    /** A revoked node could otherwise make itself the only peer that this one has to hear. */
+    private void hear(Roster roster) {
+        if (config.revoked().distrust().isEmpty()) {
+            membership.hear(roster);
+        }
+    }
 
     public synchronized CompletableFuture<Optional<PeerState>> ask(
             String name, PeerStateRequest.@Nullable CatchUp catchUp) {
         String address = membership.contacts().get(name);
-if (closed || address == null || name.equals(config.name()) || config.revoked().refuses(name)) {
+        if (closed
+                || address == null
+                || name.equals(config.name())
+                || config.revoked().refuses(name)) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         PeerChannel peer = channels.computeIfAbsent(name, _ -> new PeerChannel());
-ManagedChannel channel = peer.get(() -> connect(address));
+        ManagedChannel channel = peer.get(() -> connect(address));
         var took = Stopwatch.createStarted();
         return call(name, channel, catchUp, status -> {
                     note(name, status);
@@ -258,7 +272,7 @@ ManagedChannel channel = peer.get(() -> connect(address));
     private void tryAnnounced(String name, PeerChannel old) {
         String address = announced.remove(name);
         String known = membership.addresses().get(name);
-if (address == null || known == null || address.equals(known)) {
+        if (address == null || known == null || address.equals(known)) {
             return;
         }
         ManagedChannel channel = connect(address);
@@ -281,7 +295,9 @@ if (address == null || known == null || address.equals(known)) {
                 config.release(),
                 config.markFolder(),
                 config.name(),
-                catchUp, settled.get(), membership.roster());
+                catchUp,
+                settled.get(),
+                membership.roster());
         var observer = new StreamObserver<PeerState>() {
             @Override
             public void onNext(PeerState report) {

@@ -37,7 +37,8 @@ final class RosterFiles {
         for (String path : listed.stream().sorted(Comparator.reverseOrder()).toList()) {
             Roster roster = lastRead;
             if (roster == null || !path.equals(path(roster))) {
-                roster = Checksummed.decode(path, store.read(path), Roster.class).orElse(null);
+                roster =
+                        Checksummed.decode(path, store.read(path), Roster.class).orElse(null);
             }
             if (roster != null) {
                 lastRead = roster;
@@ -49,7 +50,12 @@ final class RosterFiles {
 
     private String path(Roster roster) {
         return folder
-                + String.format(Locale.ROOT, "members-%010d-%019d-%019d", roster.epoch(), roster.version().term(), roster.version().index())
+                + String.format(
+                        Locale.ROOT,
+                        "members-%010d-%019d-%019d",
+                        roster.epoch(),
+                        roster.version().term(),
+                        roster.version().index())
                 + ENDING;
     }
 }

@@ -1,12 +1,12 @@
 package shardproof.log.raft.admission;
 
-import shardproof.log.raft.Membership;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import shardproof.log.raft.Membership;
 import shardproof.log.raft.ReplicaConfig;
 
 /**
@@ -52,7 +52,10 @@ final class SharedStoreCheck {
 
     synchronized void meet(List<PeerState> states) {
         states.forEach(peer -> peers.put(peer.name(), peer.presence()));
-        List<String> sharing = peers.values().stream().filter(stored::contains).map(Presence::name).toList();
+        List<String> sharing = peers.values().stream()
+                .filter(stored::contains)
+                .map(Presence::name)
+                .toList();
         shared |= stored.contains(own) && membership.isMajorityWith(sharing);
     }
 

@@ -1,12 +1,11 @@
 package shardproof.log.raft.ratis;
 
-import org.apache.ratis.server.RaftConfiguration;
-import java.util.List;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -19,6 +18,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.exceptions.GroupMismatchException;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
@@ -43,8 +43,8 @@ final class AppendSerializer implements ServerInterceptor {
     private final RatisMachine machine;
     private final Rejoining rejoining;
 
-private final Voters voters;
-private final Lock turn;
+    private final Voters voters;
+    private final Lock turn;
 
     /** Held until a request's entries are flushed. */
     private final Lock disk = new ReentrantLock(true);
@@ -53,8 +53,8 @@ private final Lock turn;
     private volatile Position acknowledged = Position.EMPTY;
 
     AppendSerializer(Supplier<RaftServer.Division> division, RatisMachine machine, Rejoining rejoining, Voters voters) {
-this.voters = voters;
-this.turn = voters.turn;
+        this.voters = voters;
+        this.turn = voters.turn;
         this.rejoining = rejoining;
         this.machine = machine;
         this.division = division;
@@ -110,9 +110,11 @@ this.turn = voters.turn;
                 } else if (!failed) {
                     inTurn(() -> {
                         if (vote != null) {
-voters.recognize(vote.getServerRequest().getRequestorId().toStringUtf8(), machine.last(division.get().getRaftLog()));
-}
-if (vote != null && wouldMisjudge(vote)) {
+                            voters.recognize(
+                                    vote.getServerRequest().getRequestorId().toStringUtf8(),
+                                    machine.last(division.get().getRaftLog()));
+                        }
+                        if (vote != null && wouldMisjudge(vote)) {
                             refuse("loading a snapshot");
                         } else {
                             super.onHalfClose();
@@ -152,9 +154,10 @@ if (vote != null && wouldMisjudge(vote)) {
             CompletableFuture<AppendEntriesReplyProto> flushed;
             turn.lock();
             try {
-                List<RaftConfiguration> kept = voters.following(append.getEntriesList().getLast());
-flushed = submit(append);
-kept.forEach(voters::add);
+                List<RaftConfiguration> kept =
+                        voters.following(append.getEntriesList().getLast());
+                flushed = submit(append);
+                kept.forEach(voters::add);
             } finally {
                 turn.unlock();
             }

@@ -45,9 +45,7 @@ final class ElectionTimeouts implements DivisionProperties {
         mayStand = condition;
     }
 
-    
-
-void extendBy(Duration time) {
+    void extendBy(Duration time) {
         extra = time;
     }
 

@@ -1,25 +1,23 @@
 package shardproof.log.raft.ratis;
 
-import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
-import java.io.EOFException;
-import shardproof.log.Machine;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
-import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import com.google.common.collect.Comparators;
 import java.io.BufferedInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -32,10 +30,12 @@ import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.PrivateFiles;
+import shardproof.log.Machine;
 import shardproof.log.raft.Batch;
 import shardproof.log.raft.HostedMachine;
 import shardproof.log.raft.Position;
@@ -48,7 +48,7 @@ final class RatisMachine extends BaseStateMachine {
     private static final int ENTRY_OVERHEAD_BYTES = 512;
 
     private final HostedMachine machine;
-private final Consumer<List<LogEntryProto>> replaceVoters;
+    private final Consumer<List<LogEntryProto>> replaceVoters;
     private final SnapshotStorage storage = new SnapshotStorage();
     private final AtomicLong bytesSinceSnapshot = new AtomicLong();
     private volatile long snapshotBytes;
@@ -61,11 +61,11 @@ private final Consumer<List<LogEntryProto>> replaceVoters;
     private volatile @Nullable String failure;
 
     /** The last that was applied. It is null only up to the end of what releases without changes of members wrote. */
-private volatile @Nullable RaftConfigurationProto configuration;
+    private volatile @Nullable RaftConfigurationProto configuration;
 
-/** @param replaceVoters see {@link Voters#replaceAll} */
-RatisMachine(HostedMachine machine, Consumer<List<LogEntryProto>> replaceVoters) {
-this.replaceVoters = replaceVoters;
+    /** @param replaceVoters see {@link Voters#replaceAll} */
+    RatisMachine(HostedMachine machine, Consumer<List<LogEntryProto>> replaceVoters) {
+        this.replaceVoters = replaceVoters;
         this.machine = machine;
     }
 
@@ -133,10 +133,10 @@ this.replaceVoters = replaceVoters;
         storage.init(raftStorage);
         SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
         load(snapshot);
-if (snapshot != null) {
-replaceVoters.accept(headers(List.of(snapshot.getFile().getPath())));
-}
-Position covered = snapshot == null ? Position.EMPTY : Position.of(snapshot.getTermIndex());
+        if (snapshot != null) {
+            replaceVoters.accept(headers(List.of(snapshot.getFile().getPath())));
+        }
+        Position covered = snapshot == null ? Position.EMPTY : Position.of(snapshot.getTermIndex());
         LogSegments.joinTo(raftStorage, covered.index());
         LogSegments.protectIfWhole(raftStorage);
         TermFile.raise(raftStorage, covered.term());
@@ -180,7 +180,8 @@ Position covered = snapshot == null ? Position.EMPTY : Position.of(snapshot.getT
             // The count restarts even if the write fails, so that a full disk is not tried again at once.
             bytesSinceSnapshot.set(0);
             TermIndex last = getLastAppliedTermIndex();
-            draft = new SnapshotWriter(freeze(last.getIndex()),
+            draft = new SnapshotWriter(
+                    freeze(last.getIndex()),
                     last,
                     storage.getSnapshotFile(last.getTerm(), last.getIndex()).toPath());
             return RaftLog.INVALID_LOG_INDEX;
@@ -193,23 +194,23 @@ Position covered = snapshot == null ? Position.EMPTY : Position.of(snapshot.getT
     }
 
     private Machine.Frozen freeze(long lastIndex) throws IOException {
-RaftConfigurationProto voters = configuration;
-Machine.Frozen state = machine.freeze();
-return out -> {
-if (voters != null) {
-Voters.writeHeader(out, voters, lastIndex);
-}
-state.write(out);
-};
-}
+        RaftConfigurationProto voters = configuration;
+        Machine.Frozen state = machine.freeze();
+        return out -> {
+            if (voters != null) {
+                Voters.writeHeader(out, voters, lastIndex);
+            }
+            state.write(out);
+        };
+    }
 
-@Override
-public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto applied) {
-configuration = applied;
-}
+    @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto applied) {
+        configuration = applied;
+    }
 
-@Override
-public void close() throws IOException {
+    @Override
+    public void close() throws IOException {
         dropDraft();
         super.close();
     }
@@ -232,11 +233,12 @@ public void close() throws IOException {
             LogSegments.awaitFlushed(log);
             lastBeforeSwap = last(log);
             List<Path> arrived = files.toList();
-for (Path file : arrived) {
-PrivateFiles.sync(file);
-}
-// The machine turns to the snapshot only later, and the node must not stand meanwhile among its former peers.
-replaceVoters.accept(headers(arrived));
+            for (Path file : arrived) {
+                PrivateFiles.sync(file);
+            }
+            // The machine turns to the snapshot only later, and the node must not stand meanwhile among its former
+            // peers.
+            replaceVoters.accept(headers(arrived));
         } catch (IOException e) {
             failure = "cannot flush a snapshot: " + e.getMessage();
             throw new UncheckedIOException(e);
@@ -288,26 +290,30 @@ replaceVoters.accept(headers(arrived));
         // The next snapshot from the leader may delete the file once it is open.
         snapshotBytes = Files.size(file);
         try (InputStream in = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES)) {
-            configuration = Voters.readHeader(in).map(LogEntryProto::getConfigurationEntry).orElse(null);
-machine.restore(in);
+            configuration = Voters.readHeader(in)
+                    .map(LogEntryProto::getConfigurationEntry)
+                    .orElse(null);
+            machine.restore(in);
         }
         lastChange = Position.of(snapshot.getTermIndex());
         bytesSinceSnapshot.set(0);
         setLastAppliedTermIndex(snapshot.getTermIndex());
     }
 
-/** Snapshots whose transfer broke off may be among the files. What their headers say was committed all the same. */
-private static List<LogEntryProto> headers(List<Path> files) throws IOException {
-List<LogEntryProto> headers = new ArrayList<>();
-for (Path file : files) {
-if (SnapshotStorage.SNAPSHOT_REGEX.matcher(file.getFileName().toString()).matches()) {
-try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
-Voters.readHeader(in).ifPresent(headers::add);
-} catch (EOFException | InvalidProtocolBufferException cutShort) {
-// Ratis will not install this one.
-}
-}
-}
-return headers;
-}
+    /** Snapshots whose transfer broke off may be among the files. What their headers say was committed all the same. */
+    private static List<LogEntryProto> headers(List<Path> files) throws IOException {
+        List<LogEntryProto> headers = new ArrayList<>();
+        for (Path file : files) {
+            if (SnapshotStorage.SNAPSHOT_REGEX
+                    .matcher(file.getFileName().toString())
+                    .matches()) {
+                try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
+                    Voters.readHeader(in).ifPresent(headers::add);
+                } catch (EOFException | InvalidProtocolBufferException cutShort) {
+                    // Ratis will not install this one.
+                }
+            }
+        }
+        return headers;
+    }
 }

@@ -1,42 +1,34 @@
 package shardproof.log.raft.ratis;
 
-import org.apache.ratis.server.leader.FollowerInfo;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.concurrent.ConcurrentHashMap;
-import shardproof.log.raft.Roster;
-import com.google.common.collect.Maps;
-import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
-import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.protocol.SetConfigurationRequest;
-import org.apache.ratis.server.leader.LogAppender;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Map;
-import shardproof.log.raft.Quorum;
-import shardproof.log.raft.Membership;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
-import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -45,20 +37,27 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyServerBuilder;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import shardproof.log.NotLeaderException;
 import shardproof.log.raft.Batch;
 import shardproof.log.raft.Epoch;
 import shardproof.log.raft.HostedMachine;
+import shardproof.log.raft.Membership;
 import shardproof.log.raft.Position;
+import shardproof.log.raft.Quorum;
 import shardproof.log.raft.ReplicaConfig;
+import shardproof.log.raft.Roster;
 
 /** One run of a Ratis server, in this project's terms. */
 public final class RatisServer implements AutoCloseable {
@@ -79,11 +78,10 @@ public final class RatisServer implements AutoCloseable {
     public record Committed(Position position, List<byte[]> replies) {}
 
     private final String name;
-private final Voters voters;
+    private final Voters voters;
 
-/** Ratis dials the first address that it is given for a name, for as long as it runs. */
-private final Map<String, String> dialled = new ConcurrentHashMap<>();
-
+    /** Ratis dials the first address that it is given for a name, for as long as it runs. */
+    private final Map<String, String> dialled = new ConcurrentHashMap<>();
 
     private final Epoch epoch;
     private final RatisMachine machine;
@@ -106,7 +104,9 @@ private final Map<String, String> dialled = new ConcurrentHashMap<>();
     private CompletableFuture<?> snapshotting = CompletableFuture.completedFuture(null);
 
     public RatisServer(
-            ReplicaConfig config, Membership membership, Path root,
+            ReplicaConfig config,
+            Membership membership,
+            Path root,
             Epoch epoch,
             HostedMachine hosted,
             long minSnapshotGapBytes,
@@ -115,14 +115,15 @@ private final Map<String, String> dialled = new ConcurrentHashMap<>();
             throws IOException {
         this.rejoining = new Rejoining(Ticker.systemTicker(), endOfPeersLog);
         this.name = config.name();
-this.voters = new Voters(this::division, membership::roster);
+        this.voters = new Voters(this::division, membership::roster);
         this.epoch = epoch;
         this.machine = new RatisMachine(hosted, voters::replaceAll);
         this.minSnapshotGapBytes = minSnapshotGapBytes;
         this.group = RaftGroupId.valueOf(epoch.id());
         this.termFile = new TermFile(root.resolve(epoch.id().toString()));
         termFile.refill();
-        // Ratis's copy of the member list has no checksum, and may be ahead of an old log. The log and its snapshot say the same.
+        // Ratis's copy of the member list has no checksum, and may be ahead of an old log. The log and its snapshot say
+        // the same.
         Files.deleteIfExists(root.resolve(epoch.id().toString()).resolve("current/raft-meta.conf"));
         var parameters = new Parameters();
         GrpcConfigKeys.TLS.setConf(parameters, RatisSettings.tls(config));
@@ -132,10 +133,10 @@ this.voters = new Voters(this::division, membership::roster);
                 (builder, _) -> front.apply(builder.addTransportFilter(shutdownFilter)
                         .addStreamTracerFactory(inbound)
                         .intercept(new AppendSerializer(this::division, machine, rejoining, voters))));
-// These are the voters of an empty log, and their addresses win over older ones in the log.
-dialled.putAll(membership.addresses());
-dialled.putIfAbsent(name, config.address());
-List<RaftPeer> peers = Voters.peers(dialled);
+        // These are the voters of an empty log, and their addresses win over older ones in the log.
+        dialled.putAll(membership.addresses());
+        dialled.putIfAbsent(name, config.address());
+        List<RaftPeer> peers = Voters.peers(dialled);
         this.server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(config.name()))
                 .setGroup(RaftGroup.valueOf(group, peers))
@@ -152,64 +153,67 @@ List<RaftPeer> peers = Voters.peers(dialled);
     public void start() throws IOException {
         server.start();
         evictor = Evictor.install(division.getRaftLog());
-// Ratis lets a node that is joining or leaving vote only once it has heard a leader, whose election may need that vote.
-if (info().getLifeCycleState() == LifeCycle.State.STARTING) {
-RatisInternals.call(division, "startAsPeer", RaftPeerRole.class, RaftPeerRole.FOLLOWER);
-}
-}
+        // Ratis lets a node that is joining or leaving vote only once it has heard a leader, whose election may need
+        // that vote.
+        if (info().getLifeCycleState() == LifeCycle.State.STARTING) {
+            RatisInternals.call(division, "startAsPeer", RaftPeerRole.class, RaftPeerRole.FOLLOWER);
+        }
+    }
 
-/** Gives Ratis the addresses of nodes that are new to it. Returns false if it dials any node at another address. */
-public synchronized boolean introduce(Map<String, String> addresses) {
-Map<String, String> fresh = Map.copyOf(Maps.filterKeys(addresses, node -> !dialled.containsKey(node)));
-server.getServerRpc().addRaftPeers(Voters.peers(fresh));
-dialled.putAll(fresh);
-return dialled.entrySet().containsAll(addresses.entrySet());
-}
+    /** Gives Ratis the addresses of nodes that are new to it. Returns false if it dials any node at another address. */
+    public synchronized boolean introduce(Map<String, String> addresses) {
+        Map<String, String> fresh = Map.copyOf(Maps.filterKeys(addresses, node -> !dialled.containsKey(node)));
+        server.getServerRpc().addRaftPeers(Voters.peers(fresh));
+        dialled.putAll(fresh);
+        return dialled.entrySet().containsAll(addresses.entrySet());
+    }
 
-/** Those of the last configuration in this node's log, by which Raft counts. */
-public Quorum voters() {
-return voters.current();
-}
+    /** Those of the last configuration in this node's log, by which Raft counts. */
+    public Quorum voters() {
+        return voters.current();
+    }
 
-/** Where that configuration says they are. */
-public Map<String, String> votersAddresses() {
-return division.getRaftConf().getAllPeers().stream().collect(Collectors.toMap(peer -> peer.getId().toString(), RaftPeer::getAddress));
-}
+    /** Where that configuration says they are. */
+    public Map<String, String> votersAddresses() {
+        return division.getRaftConf().getAllPeers().stream()
+                .collect(Collectors.toMap(peer -> peer.getId().toString(), RaftPeer::getAddress));
+    }
 
-/** For use once the log reaches the epoch's base, and before this node may stand. */
-public void takeVotersOfEpoch() {
-Roster first = epoch.roster();
-if (first != null && !epoch.base().equals(Position.EMPTY)) {
-voters.beginEpoch(first.members(), epoch.base());
-}
-}
+    /** For use once the log reaches the epoch's base, and before this node may stand. */
+    public void takeVotersOfEpoch() {
+        Roster first = epoch.roster();
+        if (first != null && !epoch.base().equals(Position.EMPTY)) {
+            voters.beginEpoch(first.members(), epoch.base());
+        }
+    }
 
-/**
- * Has Ratis change the voters, and returns once it has done so or given up on a silent newcomer. Only a change of leader
- * ends its wait for a newcomer that answers and never catches up, so this node steps down after the timeout.
- */
-public void reconfigure(long term, Map<String, String> members, Duration timeout) {
-var _ = introduce(members);
-var arguments = SetConfigurationRequest.Arguments.newBuilder()
-.setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
-.setServersInCurrentConf(Voters.peers(votersAddresses()))
-.setServersInNewConf(Voters.peers(members))
-.build();
-try {
-CompletableFuture<RaftClientReply> reply = server.setConfigurationAsync(new SetConfigurationRequest(client, server.getId(), group, calls.incrementAndGet(), arguments));
-for (var waited = Stopwatch.createStarted(); !reply.isDone() && leads(term); ) {
-if (waited.elapsed().compareTo(timeout) > 0) {
-handOver(null);
-}
-Uninterruptibles.sleepUninterruptibly(POLL);
-}
-} catch (IOException e) {
-throw new NotLeaderException("this node cannot change the members now");
-}
-if (!leads(term)) {
-throw new NotLeaderException("this node no longer leads");
-}
-}
+    /**
+     * Has Ratis change the voters, and returns once it has done so or given up on a silent newcomer. Only a change of leader
+     * ends its wait for a newcomer that answers and never catches up, so this node steps down after the timeout.
+     */
+    public void reconfigure(long term, Map<String, String> members, Duration timeout) {
+        var _ = introduce(members);
+        var arguments = SetConfigurationRequest.Arguments.newBuilder()
+                .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+                .setServersInCurrentConf(Voters.peers(votersAddresses()))
+                .setServersInNewConf(Voters.peers(members))
+                .build();
+        try {
+            CompletableFuture<RaftClientReply> reply = server.setConfigurationAsync(
+                    new SetConfigurationRequest(client, server.getId(), group, calls.incrementAndGet(), arguments));
+            for (var waited = Stopwatch.createStarted(); !reply.isDone() && leads(term); ) {
+                if (waited.elapsed().compareTo(timeout) > 0) {
+                    handOver(null);
+                }
+                Uninterruptibles.sleepUninterruptibly(POLL);
+            }
+        } catch (IOException e) {
+            throw new NotLeaderException("this node cannot change the members now");
+        }
+        if (!leads(term)) {
+            throw new NotLeaderException("this node no longer leads");
+        }
+    }
 
     public InboundBytes inbound() {
         return inbound;
@@ -246,12 +250,12 @@ throw new NotLeaderException("this node no longer leads");
     /** Holds this node's elections back while the condition is false. */
     public void standOnlyIf(BooleanSupplier condition) {
         timeouts.standOnlyIf(() -> condition.getAsBoolean() && isVoter());
-}
+    }
 
-/** Ratis closes a node that stands outside its own configuration. */
-private boolean isVoter() {
-return voters().after().contains(name);
-}
+    /** Ratis closes a node that stands outside its own configuration. */
+    private boolean isVoter() {
+        return voters().after().contains(name);
+    }
 
     /** Does what the end of a follower's election timer does. Ratis's public way skips the pre-vote, and could depose a leader. */
     public void stand() {
@@ -315,26 +319,28 @@ return voters().after().contains(name);
 
     /** Whether every follower has acknowledged the entry to this node as the leader of that term. */
     public boolean isOnEveryNode(long term, long index) {
-return holders(index).containsAll(voters().besides(name)) && leads(term);
-}
+        return holders(index).containsAll(voters().besides(name)) && leads(term);
+    }
 
-/** Whether the followers that have acknowledged the entry would be a majority without this node. */
-public boolean isOnMajorityOfFollowers(long index) {
-return voters().isMetBy(holders(index));
-}
+    /** Whether the followers that have acknowledged the entry would be a majority without this node. */
+    public boolean isOnMajorityOfFollowers(long index) {
+        return voters().isMetBy(holders(index));
+    }
 
-private List<String> holders(long index) {
-return List.copyOf(Maps.filterValues(matchIndices(), last -> last >= index).keySet());
-}
+    private List<String> holders(long index) {
+        return List.copyOf(
+                Maps.filterValues(matchIndices(), last -> last >= index).keySet());
+    }
 
-/** What each follower has acknowledged, if this node leads. Ratis's public view leaves out the names. */
-private Map<String, Long> matchIndices() {
-var leader = (Optional<?>) RatisInternals.call(RatisInternals.get(division, "role"), "getLeaderState");
-return leader.stream()
-.flatMap(state -> (Stream<?>) RatisInternals.call(state, "getLogAppenders"))
-.map(sender -> ((LogAppender) sender).getFollower())
-.collect(Collectors.toMap(follower -> follower.getId().toString(), FollowerInfo::getMatchIndex, Math::min));
-}
+    /** What each follower has acknowledged, if this node leads. Ratis's public view leaves out the names. */
+    private Map<String, Long> matchIndices() {
+        var leader = (Optional<?>) RatisInternals.call(RatisInternals.get(division, "role"), "getLeaderState");
+        return leader.stream()
+                .flatMap(state -> (Stream<?>) RatisInternals.call(state, "getLogAppenders"))
+                .map(sender -> ((LogAppender) sender).getFollower())
+                .collect(Collectors.toMap(
+                        follower -> follower.getId().toString(), FollowerInfo::getMatchIndex, Math::min));
+    }
 
     /** Appends a batch and waits for it. Throws {@link NotLeaderException} if the outcome is unknown. */
     public Committed commit(long term, List<byte[]> entries) {
@@ -373,18 +379,18 @@ return leader.stream()
      * Another leader starts afresh. Returns whether this one hands over.
      */
     public boolean handOverIfMisled(String follower, long followerIndex) {
-Map<String, Long> matched = matchIndices();
-boolean misled = matched.getOrDefault(follower, followerIndex) > followerIndex;
-if (misled) {
-// Ratis hands over to no named successor while the members change.
-boolean changing = !voters().isStable() || !voters().after().containsAll(matched.keySet());
-handOver(matched.entrySet().stream()
-.filter(peer -> !changing && !peer.getKey().equals(follower))
-.filter(peer -> peer.getValue() >= division.getRaftLog().getLastCommittedIndex())
-.max(Map.Entry.comparingByValue())
-.map(peer -> RaftPeerId.valueOf(peer.getKey()))
-.orElse(null));
-}
+        Map<String, Long> matched = matchIndices();
+        boolean misled = matched.getOrDefault(follower, followerIndex) > followerIndex;
+        if (misled) {
+            // Ratis hands over to no named successor while the members change.
+            boolean changing = !voters().isStable() || !voters().after().containsAll(matched.keySet());
+            handOver(matched.entrySet().stream()
+                    .filter(peer -> !changing && !peer.getKey().equals(follower))
+                    .filter(peer -> peer.getValue() >= division.getRaftLog().getLastCommittedIndex())
+                    .max(Map.Entry.comparingByValue())
+                    .map(peer -> RaftPeerId.valueOf(peer.getKey()))
+                    .orElse(null));
+        }
         return misled;
     }
 

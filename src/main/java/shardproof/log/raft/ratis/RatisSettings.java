@@ -68,10 +68,11 @@ public final class RatisSettings {
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
         // By default a leader tries a returning follower only every five seconds.
         Log.Appender.setRetryPolicy(properties, "1ms,5, 100ms," + (Integer.MAX_VALUE - 10));
-        // By default a newcomer has less time for its first answer than a handshake may take, and may vote a thousand batches behind.
-RaftServerConfigKeys.setStagingTimeout(properties, millis(20_000));
-RaftServerConfigKeys.setStagingCatchupGap(properties, 16);
-// Nothing is ever retried, so replies need not be kept.
+        // By default a newcomer has less time for its first answer than a handshake may take, and may vote a thousand
+        // batches behind.
+        RaftServerConfigKeys.setStagingTimeout(properties, millis(20_000));
+        RaftServerConfigKeys.setStagingCatchupGap(properties, 16);
+        // Nothing is ever retried, so replies need not be kept.
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(1000));
 
         Log.Appender.setBufferByteLimit(properties, MAX_APPEND);

@@ -111,7 +111,8 @@ final class Voters {
     /** The configurations that Ratis would forget on a second copy of entries up to this one, although they stay in its log. */
     @SuppressWarnings("unchecked") // It is the map of Ratis's ConfigurationManager.
     List<RaftConfiguration> following(LogEntryProto repeated) {
-        if (currentIndex() <= repeated.getIndex() || !division.get().getRaftLog().contains(TermIndex.valueOf(repeated))) {
+        if (currentIndex() <= repeated.getIndex()
+                || !division.get().getRaftLog().contains(TermIndex.valueOf(repeated))) {
             return List.of();
         }
         var byIndex = (NavigableMap<Long, RaftConfiguration>)

@@ -1,7 +1,5 @@
 package shardproof.log.raft.replica;
 
-import shardproof.log.raft.Roster;
-import shardproof.log.raft.Membership;
 import com.google.common.collect.Comparators;
 import java.util.List;
 import java.util.Optional;
@@ -11,9 +9,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import shardproof.log.raft.Epoch;
 import shardproof.log.raft.HostedMachine;
+import shardproof.log.raft.Membership;
 import shardproof.log.raft.Position;
 import shardproof.log.raft.Recovery;
 import shardproof.log.raft.ReplicaConfig;
+import shardproof.log.raft.Roster;
 import shardproof.log.raft.admission.Admission;
 import shardproof.log.raft.admission.Floor;
 import shardproof.log.raft.admission.HighWaterMarkStore;
@@ -32,7 +32,7 @@ final class AdmissionSeeker {
     private static final String LOOKING = "This node is looking for the other control nodes.";
 
     private final ReplicaConfig config;
-private final Membership membership;
+    private final Membership membership;
     private final Peers peers;
     private final HighWaterMarkStore marks;
     private final HostedMachine machine;
@@ -51,8 +51,9 @@ private final Membership membership;
     /** What all nodes together have shown to be lost. It is no less lost once one of them has gone out of sight. */
     private Admission.@Nullable Wait knownLoss;
 
-    AdmissionSeeker(ReplicaConfig config, Membership membership, Peers peers, HighWaterMarkStore marks, HostedMachine machine) {
-this.membership = membership;
+    AdmissionSeeker(
+            ReplicaConfig config, Membership membership, Peers peers, HighWaterMarkStore marks, HostedMachine machine) {
+        this.membership = membership;
         this.machine = machine;
         this.config = config;
         this.peers = peers;
@@ -86,9 +87,9 @@ this.membership = membership;
             return new Admission.Admit(afterBarrier.get());
         }
         if (!membership.includesThisNode()) {
-return Admission.outsider(config.name(), membership.roster());
-}
-Admission.Outcome outcome = pollAgain(current, first, early);
+            return Admission.outsider(config.name(), membership.roster());
+        }
+        Admission.Outcome outcome = pollAgain(current, first, early);
         if (outcome instanceof Admission.Wait(String reason, boolean needsRecovery)) {
             return early
                     ? new Admission.Wait(LOOKING, false)
@@ -168,7 +169,11 @@ Admission.Outcome outcome = pollAgain(current, first, early);
     }
 
     boolean isEveryPeerIn(Epoch epoch, List<PeerState> states) {
-        return states.stream().filter(peer -> peer.epoch().equals(epoch)).map(PeerState::name).toList().containsAll(membership.others());
+        return states.stream()
+                .filter(peer -> peer.epoch().equals(epoch))
+                .map(PeerState::name)
+                .toList()
+                .containsAll(membership.others());
     }
 
     private Optional<Admission.Wait> barred(PeerState own, List<PeerState> others, Marks found) {
@@ -190,7 +195,7 @@ Admission.Outcome outcome = pollAgain(current, first, early);
     private Admission.Outcome pollAgain(Replica current, List<PeerState> first, boolean early)
             throws InterruptedException {
         List<String> heard = PeerState.names(first);
-boolean enough = early ? heard.containsAll(membership.others()) : membership.isMajorityWith(heard);
+        boolean enough = early ? heard.containsAll(membership.others()) : membership.isMajorityWith(heard);
         UUID run = current.state().run();
         Poll begun = poll != null && poll.run().equals(run) ? poll : null;
         if (begun == null && enough) {
@@ -212,12 +217,12 @@ boolean enough = early ? heard.containsAll(membership.others()) : membership.isM
             return barred.get();
         }
         // The marks and the second round may have brought a newer one.
-Roster roster = membership.roster();
-if (!roster.includes(config.name())) {
-return Admission.outsider(config.name(), roster);
-}
-hear(own, second);
-Admission.Outcome outcome = givenUp(own.epoch())
+        Roster roster = membership.roster();
+        if (!roster.includes(config.name())) {
+            return Admission.outsider(config.name(), roster);
+        }
+        hear(own, second);
+        Admission.Outcome outcome = givenUp(own.epoch())
                 .map(Admission.Outcome.class::cast)
                 .orElseGet(() -> Admission.byPeers(roster.quorum(), own, first, second, found));
         inheritDoubt(second);

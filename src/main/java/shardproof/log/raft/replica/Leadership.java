@@ -34,7 +34,7 @@ final class Leadership implements AutoCloseable {
     private final LeadershipListener listener;
     private final Stopwatch sinceLeader = Stopwatch.createUnstarted();
     private String lastLeader = "";
-private volatile @Nullable MemberChanges changes;
+    private volatile @Nullable MemberChanges changes;
     private final CountDownLatch closing = new CountDownLatch(1);
     private final Thread thread =
             Thread.ofPlatform().name("log-leadership").daemon().unstarted(this::run);
@@ -64,11 +64,11 @@ private volatile @Nullable MemberChanges changes;
     }
 
     /** Empty unless this node leads. */
-Optional<MemberChanges> changes() {
-return Optional.ofNullable(changes);
-}
+    Optional<MemberChanges> changes() {
+        return Optional.ofNullable(changes);
+    }
 
-/** Returns once the listener has let go of a replica that is no longer open. */
+    /** Returns once the listener has let go of a replica that is no longer open. */
     void awaitStopped() {
         serving.acquireUninterruptibly();
         serving.release();
@@ -145,14 +145,14 @@ return Optional.ofNullable(changes);
     private void serve(Replica replica, long term, TermLog log) {
         LOG.info("{} leads in term {}. The cause of the election: {}.", name, term, causeOfElection());
         var members = new MemberChanges(name, replica, term, log, peers, marks);
-try {
-changes = members;
-listener.leading(log);
+        try {
+            changes = members;
+            listener.leading(log);
             while (replica.isOpen()
                     && replica.ratis().leads(term)
                     && log.failure().isEmpty()) {
                 log.tellFollowers();
-members.tidy();
+                members.tidy();
                 if (!pause(POLL)) {
                     break;
                 }
@@ -160,7 +160,7 @@ members.tidy();
         } finally {
             LOG.info("{} no longer leads in term {}: {}.", name, term, causeOfEnd(replica, term, log));
             changes = null;
-seeLeader(name);
+            seeLeader(name);
             log.close();
             listener.stopped();
         }

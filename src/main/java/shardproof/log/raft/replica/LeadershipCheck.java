@@ -1,6 +1,5 @@
 package shardproof.log.raft.replica;
 
-import shardproof.log.raft.Quorum;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Set;
@@ -12,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import shardproof.log.raft.Epoch;
-import shardproof.log.raft.ReplicaConfig;
+import shardproof.log.raft.Quorum;
 import shardproof.log.raft.admission.Floor;
 import shardproof.log.raft.admission.PeerState;
 import shardproof.log.raft.admission.Peers;
@@ -37,7 +36,7 @@ final class LeadershipCheck {
     private final Lock turn = new ReentrantLock(true);
 
     LeadershipCheck(String name, Peers peers) {
-this.name = name;
+        this.name = name;
         this.peers = peers;
     }
 
@@ -53,19 +52,19 @@ this.name = name;
 
     private boolean isFollowed(Replica replica, long term) {
         Quorum voters = replica.ratis().voters();
-Set<String> following = ConcurrentHashMap.newKeySet();
-following.add(name);
-var missing = new CountDownLatch(voters.isMetBy(following) ? 0 : 1);
-for (String peer : voters.besides(name)) {
+        Set<String> following = ConcurrentHashMap.newKeySet();
+        following.add(name);
+        var missing = new CountDownLatch(voters.isMetBy(following) ? 0 : 1);
+        for (String peer : voters.besides(name)) {
             if (busy.add(peer)) {
                 var _ = peers.ask(peer, null).thenAccept(answer -> {
                     if (answer.filter(report -> wouldFollow(report, replica.epoch(), term))
                             .isPresent()) {
                         busy.remove(peer);
                         following.add(peer);
-if (voters.isMetBy(following)) {
-missing.countDown();
-}
+                        if (voters.isMetBy(following)) {
+                            missing.countDown();
+                        }
                     } else {
                         AFTER_A_REST.execute(() -> busy.remove(peer));
                     }

@@ -113,10 +113,10 @@ public final class MemberChanges {
                 () -> {
                     turn.lock();
                     try {
-// A new leader may not have heard the last roster yet.
-var _ = peers.askAll(null);
-end();
-change.run();
+                        // A new leader may not have heard the last roster yet.
+                        var _ = peers.askAll(null);
+                        end();
+                        change.run();
                     } finally {
                         membership.endInvitation();
                         turn.unlock();
@@ -147,7 +147,8 @@ change.run();
             return Optional.of("it is a member already, at another address");
         }
         if (roster.removed().contains(node) || revoked.refuses(node)) {
-            return Optional.of("a name that was removed or revoked can never be used again, so give the node a new one");
+            return Optional.of(
+                    "a name that was removed or revoked can never be used again, so give the node a new one");
         }
         if (membership.addresses().containsValue(address)) {
             return Optional.of("another member has that address");
@@ -171,7 +172,8 @@ change.run();
         Marks found = marks.beginReading().join();
         return state.get().sharesStore() && found.lacking(List.of(newcomer)).isEmpty()
                 ? Optional.empty()
-                : Optional.of("the work store does not show its high-water mark. Check that it can write to the same store");
+                : Optional.of(
+                        "the work store does not show its high-water mark. Check that it can write to the same store");
     }
 
     private void leave(String node, String by) {
@@ -181,10 +183,15 @@ change.run();
         }
         String refused = node + " is not removed";
         if (!roster.includes(node)) {
-            refuse(refused, Optional.of("the control nodes are " + String.join(", ", roster.members().keySet())));
+            refuse(
+                    refused,
+                    Optional.of("the control nodes are "
+                            + String.join(", ", roster.members().keySet())));
         }
         if (roster.members().size() <= FEWEST_MEMBERS) {
-            refuse(refused, Optional.of("fewer than three control nodes survive no failure, so add its successor first"));
+            refuse(
+                    refused,
+                    Optional.of("fewer than three control nodes survive no failure, so add its successor first"));
         }
         var change = change(node, null, by);
         List<String> current = requireMajorities(refused, change);
@@ -236,14 +243,15 @@ change.run();
             await(refused, () -> unawareOf(next));
             replica.ratis()
                     .reconfigure(
-                            term, Maps.filterKeys(membership.addresses(), next.quorum().after()::contains), CATCH_UP);
+                            term,
+                            Maps.filterKeys(
+                                    membership.addresses(), next.quorum().after()::contains),
+                            CATCH_UP);
         } finally {
             end();
         }
         if (!membership.quorum().after().equals(next.quorum().after())) {
-            refuse(
-                    refused,
-                    Optional.of("a node stopped answering while it was catching up, so the change was undone"));
+            refuse(refused, Optional.of("a node stopped answering while it was catching up, so the change was undone"));
         }
     }
 

@@ -1,17 +1,14 @@
 package shardproof.log.raft.replica;
 
-import shardproof.log.raft.Membership;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
-import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import shardproof.log.raft.ReplicaConfig;
 import shardproof.log.raft.admission.PeerState;
 import shardproof.log.raft.admission.Peers;
 import shardproof.log.raft.ratis.RatisServer;
@@ -23,7 +20,6 @@ import shardproof.log.raft.ratis.RatisServer;
 final class PeerConnections {
     private static final int ROUND_TRIPS = 8;
 
-    
     private final Peers peers;
     private final Map<String, Long> dropsWhenHeard = new HashMap<>();
     private final Set<String> away = new HashSet<>();
@@ -39,11 +35,11 @@ final class PeerConnections {
         Map<String, Long> received =
                 states.stream().collect(Collectors.toMap(PeerState::name, PeerState::receivedBytes, Math::max));
         Set<String> heard = received.keySet();
-List<String> others = ratis.voters().besides(own.name());
-for (String peer : others) {
-forEntries.computeIfAbsent(peer, _ -> RedialTimer.forEntries(Ticker.systemTicker()));
-forVotes.computeIfAbsent(peer, _ -> RedialTimer.forVotes(Ticker.systemTicker()));
-}
+        List<String> others = ratis.voters().besides(own.name());
+        for (String peer : others) {
+            forEntries.computeIfAbsent(peer, _ -> RedialTimer.forEntries(Ticker.systemTicker()));
+            forVotes.computeIfAbsent(peer, _ -> RedialTimer.forVotes(Ticker.systemTicker()));
+        }
         for (String peer : others) {
             if (!heard.contains(peer)) {
                 away.add(peer);

@@ -1,7 +1,5 @@
 package shardproof.log.raft.replica;
 
-import shardproof.log.raft.Roster;
-import shardproof.log.raft.Membership;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
@@ -18,9 +16,11 @@ import org.jspecify.annotations.Nullable;
 import shardproof.log.NotLeaderException;
 import shardproof.log.raft.Epoch;
 import shardproof.log.raft.HostedMachine;
+import shardproof.log.raft.Membership;
 import shardproof.log.raft.Position;
 import shardproof.log.raft.ReplicaConfig;
 import shardproof.log.raft.Revocations;
+import shardproof.log.raft.Roster;
 import shardproof.log.raft.admission.Floor;
 import shardproof.log.raft.admission.HighWaterMarkStore;
 import shardproof.log.raft.admission.PeerState;
@@ -46,8 +46,8 @@ final class Replica implements AutoCloseable {
     private final Revocations revoked;
     private final Supplier<@Nullable PendingRecovery> recovery;
 
-/** A connection to any other node may outlast its revocation, until the disk is loaded anew. */
-private final Set<String> refusedAtLoad;
+    /** A connection to any other node may outlast its revocation, until the disk is loaded anew. */
+    private final Set<String> refusedAtLoad;
 
     private final VoteFence fence;
     private final RatisServer ratis;
@@ -58,7 +58,9 @@ private final Set<String> refusedAtLoad;
     private volatile @Nullable String handOverCause;
 
     Replica(
-            ReplicaConfig config, Membership membership, ReplicaFolder folder,
+            ReplicaConfig config,
+            Membership membership,
+            ReplicaFolder folder,
             HostedMachine machine,
             Peers peers,
             HighWaterMarkStore marks,
@@ -75,7 +77,9 @@ private final Set<String> refusedAtLoad;
         this.revoked = config.revoked();
         refusedAtLoad = revokedNodes();
         this.fence = new VoteFence(peers, marks, epoch, () -> ratis().info().getCurrentTerm());
-        this.ratis = new RatisServer(config, membership,
+        this.ratis = new RatisServer(
+                config,
+                membership,
                 folder.prepare(),
                 epoch,
                 machine,
@@ -84,42 +88,44 @@ private final Set<String> refusedAtLoad;
                 server -> server.addService(peers.service(this::answer)).intercept(fence));
         // Voters would refuse it otherwise, in rounds that burden a busy machine. A lone node has none to refuse it.
         ratis.standOnlyIf(this::mayStand);
-}
+    }
 
-/** A log that lacks the roster's barrier cannot win, and may name other voters than the cluster has. */
-private boolean mayStand() {
-Roster roster = membership.roster();
-if (!logReachesFloor) {
-return false;
-}
-Position last = ratis().last();
-if (last.equals(Position.EMPTY) && !ratis().voters().equals(roster.quorum())) {
-return false;
-}
-return roster.includes(name) && (!roster.wasPublished() || last.reaches(roster.version()));
-}
+    /** A log that lacks the roster's barrier cannot win, and may name other voters than the cluster has. */
+    private boolean mayStand() {
+        Roster roster = membership.roster();
+        if (!logReachesFloor) {
+            return false;
+        }
+        Position last = ratis().last();
+        if (last.equals(Position.EMPTY) && !ratis().voters().equals(roster.quorum())) {
+            return false;
+        }
+        return roster.includes(name) && (!roster.wasPublished() || last.reaches(roster.version()));
+    }
 
-/** Whether a present or former member has been revoked since this run began. */
-boolean trustsARevokedNode() {
-return !refusedAtLoad.containsAll(revokedNodes());
-}
+    /** Whether a present or former member has been revoked since this run began. */
+    boolean trustsARevokedNode() {
+        return !refusedAtLoad.containsAll(revokedNodes());
+    }
 
-private Set<String> revokedNodes() {
-Roster roster = membership.roster();
-return Sets.union(roster.addresses().keySet(), roster.removed()).stream().filter(revoked::refuses).collect(toSet());
-}
+    private Set<String> revokedNodes() {
+        Roster roster = membership.roster();
+        return Sets.union(roster.addresses().keySet(), roster.removed()).stream()
+                .filter(revoked::refuses)
+                .collect(toSet());
+    }
 
-Revocations revocations() {
-return revoked;
-}
+    Revocations revocations() {
+        return revoked;
+    }
 
     RatisServer ratis() {
         return ratis;
     }
 
     Membership membership() {
-return membership;
-}
+        return membership;
+    }
 
     Epoch epoch() {
         return epoch;
@@ -139,7 +145,7 @@ return membership;
         if (hasEntries) {
             // Before any vote, so that a first start that is cut short never looks like a wiped majority.
             folder.markJoined();
-ratis.takeVotersOfEpoch();
+            ratis.takeVotersOfEpoch();
         }
         fence.set(floor);
         logReachesFloor = hasEntries;
@@ -155,15 +161,15 @@ ratis.takeVotersOfEpoch();
     /** Stands for election if the others' pre-votes have kept this node from it for long enough. */
     void standIfHeldBack(Duration extra) {
         if (logReachesFloor && fence.preVotes().takeTurn(extra)) {
-stand();
-}
-}
+            stand();
+        }
+    }
 
-void stand() {
-if (mayStand()) {
-ratis.stand();
-}
-}
+    void stand() {
+        if (mayStand()) {
+            ratis.stand();
+        }
+    }
 
     void handOver(String successor, String cause) {
         handOverCause = cause;
@@ -218,7 +224,11 @@ ratis.stand();
     private PeerState answer(PeerStateRequest request) {
         PeerStateRequest.CatchUp catchUp = request.catchUp();
         long term = ratis.info().getCurrentTerm();
-        if (catchUp == null || !catchUp.epoch().equals(epoch.id()) || !membership.welcomes(request.from()) || !open || !ratis.leads(term)) {
+        if (catchUp == null
+                || !catchUp.epoch().equals(epoch.id())
+                || !membership.welcomes(request.from())
+                || !open
+                || !ratis.leads(term)) {
             return state();
         }
         Position barrier = null;
@@ -254,6 +264,7 @@ ratis.stand();
                 machine.doubtedTerm(),
                 Set.copyOf(Sets.difference(revoked.recorded(), Sets.difference(revokedNodes(), refusedAtLoad))),
                 ratis.inbound().total(),
-                recovery.get(), folder.roster());
+                recovery.get(),
+                folder.roster());
     }
 }

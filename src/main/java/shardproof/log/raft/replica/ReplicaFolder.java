@@ -1,19 +1,17 @@
 package shardproof.log.raft.replica;
 
-import java.util.Objects;
-import com.google.common.collect.Maps;
 import com.google.common.base.Splitter;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import shardproof.log.raft.Roster;
-import shardproof.log.raft.Membership;
+import com.google.common.collect.Maps;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import shardproof.common.FileTrees;
@@ -21,7 +19,9 @@ import shardproof.common.PrivateFiles;
 import shardproof.log.FolderLock;
 import shardproof.log.raft.Checksummed;
 import shardproof.log.raft.Epoch;
+import shardproof.log.raft.Membership;
 import shardproof.log.raft.ReplicaConfig;
+import shardproof.log.raft.Roster;
 
 /** A control node's disk: {@code replica/member.json}, and beside it Ratis's folder, named after the epoch. */
 final class ReplicaFolder implements Closeable {
@@ -31,19 +31,23 @@ final class ReplicaFolder implements Closeable {
     private static final int PROBE_BYTES = 8 << 20;
 
     /**
- * See {@link PeerState} for the other fields.
- *
- * @param cluster the group. Releases up to 0.8.0 add the founders' names in brackets, and give no roster.
- */
-record Member(String cluster, Epoch epoch, boolean joined, @Nullable Roster roster) {}
+     * See {@link PeerState} for the other fields.
+     *
+     * @param cluster the group. Releases up to 0.8.0 add the founders' names in brackets, and give no roster.
+     */
+    record Member(
+            String cluster,
+            Epoch epoch,
+            boolean joined,
+            @Nullable Roster roster) {}
 
     private final ReplicaConfig config;
     private final Membership membership;
-private final FolderLock lock;
+    private final FolderLock lock;
     private volatile Member member;
 
     private ReplicaFolder(ReplicaConfig config, Membership membership, FolderLock lock) {
-this.membership = membership;
+        this.membership = membership;
         this.config = config;
         this.lock = lock;
         this.member = describe(Epoch.first(config.group()), false);
@@ -66,20 +70,20 @@ this.membership = membership;
     }
 
     /** The one that a restart would begin with. */
-Roster roster() {
-return Objects.requireNonNullElseGet(member.roster(), () -> Roster.assumed(config.peers()));
-}
+    Roster roster() {
+        return Objects.requireNonNullElseGet(member.roster(), () -> Roster.assumed(config.peers()));
+    }
 
-/** Stores the newest roster that this node has heard of. Returns whether the members were others before. */
-boolean remember() throws IOException {
-Roster before = roster();
-if (!membership.roster().equals(before)) {
-save(member.epoch(), member.joined());
-}
-return !roster().quorum().equals(before.quorum());
-}
+    /** Stores the newest roster that this node has heard of. Returns whether the members were others before. */
+    boolean remember() throws IOException {
+        Roster before = roster();
+        if (!membership.roster().equals(before)) {
+            save(member.epoch(), member.joined());
+        }
+        return !roster().quorum().equals(before.quorum());
+    }
 
-/** The folder for Ratis, made ready for the current epoch. */
+    /** The folder for Ratis, made ready for the current epoch. */
     Path prepare() throws IOException {
         PrivateFiles.createFolder(config.folder());
         PrivateFiles.createFolder(root());
@@ -107,13 +111,13 @@ return !roster().quorum().equals(before.quorum());
 
     /** Carries the log over into a new epoch. */
     void found(Epoch epoch) throws IOException {
-membership.enter(epoch);
+        membership.enter(epoch);
         save(epoch, true);
     }
 
     /** Starts with an empty log in an epoch that another node began. */
     void adopt(Epoch epoch, boolean keepOldLog) throws IOException {
-membership.enter(epoch);
+        membership.enter(epoch);
         setAside(keepOldLog ? "set-aside-epoch-" + member.epoch().id() : EMPTY, epoch);
     }
 
@@ -165,30 +169,32 @@ membership.enter(epoch);
                 : Optional.empty();
         if (stored.isEmpty()) {
             setAsideDamaged("member.json is missing or fails its checksum");
-return;
-}
-Member found = stored.get();
-if (!found.cluster().startsWith(config.group().toString())) {
-throw new IOException(root() + " belongs to the cluster " + found.cluster() + ", not to " + config.group());
-}
-Roster remembered = found.roster() == null ? founders(found) : found.roster();
-membership.resume(found.epoch(), remembered);
-member = new Member(found.cluster(), found.epoch(), found.joined(), remembered);
-}
+            return;
+        }
+        Member found = stored.get();
+        if (!found.cluster().startsWith(config.group().toString())) {
+            throw new IOException(root() + " belongs to the cluster " + found.cluster() + ", not to " + config.group());
+        }
+        Roster remembered = found.roster() == null ? founders(found) : found.roster();
+        membership.resume(found.epoch(), remembered);
+        member = new Member(found.cluster(), found.epoch(), found.joined(), remembered);
+    }
 
-private Roster founders(Member old) throws IOException {
-String cluster = old.cluster();
-List<String> names = Splitter.on(", ").splitToList(cluster.substring(cluster.indexOf('[') + 1, cluster.length() - 1));
-if (!config.peers().keySet().containsAll(names)) {
-throw new IOException(root() + " belongs to the cluster " + cluster + ", so --controls must list those nodes.");
-}
-Roster listed = Roster.assumed(Maps.filterKeys(config.peers(), names::contains));
-return old.joined() ? listed.confirmed() : listed;
-}
+    private Roster founders(Member old) throws IOException {
+        String cluster = old.cluster();
+        List<String> names =
+                Splitter.on(", ").splitToList(cluster.substring(cluster.indexOf('[') + 1, cluster.length() - 1));
+        if (!config.peers().keySet().containsAll(names)) {
+            throw new IOException(
+                    root() + " belongs to the cluster " + cluster + ", so --controls must list those nodes.");
+        }
+        Roster listed = Roster.assumed(Maps.filterKeys(config.peers(), names::contains));
+        return old.joined() ? listed.confirmed() : listed;
+    }
 
-private Member describe(Epoch epoch, boolean joined) {
-return new Member(config.group().toString(), epoch, joined, membership.roster());
-}
+    private Member describe(Epoch epoch, boolean joined) {
+        return new Member(config.group().toString(), epoch, joined, membership.roster());
+    }
 
     private void setAside(String name, Epoch epoch) throws IOException {
         if (Files.exists(root())) {
@@ -200,9 +206,9 @@ return new Member(config.group().toString(), epoch, joined, membership.roster())
 
     private void save(Epoch epoch, boolean joined) throws IOException {
         if (joined) {
-membership.confirm();
-}
-Member next = describe(epoch, joined);
+            membership.confirm();
+        }
+        Member next = describe(epoch, joined);
         PrivateFiles.replace(memberFile(), Checksummed.encode(next));
         member = next;
     }

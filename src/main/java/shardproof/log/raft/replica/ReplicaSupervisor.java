@@ -1,7 +1,5 @@
 package shardproof.log.raft.replica;
 
-import shardproof.log.raft.Roster;
-import shardproof.log.raft.Membership;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.base.Ticker;
@@ -13,7 +11,6 @@ import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.ratis.util.ExitUtils;
@@ -22,8 +19,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import shardproof.log.raft.Epoch;
 import shardproof.log.raft.HostedMachine;
+import shardproof.log.raft.Membership;
 import shardproof.log.raft.Position;
 import shardproof.log.raft.ReplicaConfig;
+import shardproof.log.raft.Roster;
 import shardproof.log.raft.admission.Admission;
 import shardproof.log.raft.admission.Floor;
 import shardproof.log.raft.admission.HighWaterMarkStore;
@@ -55,7 +54,7 @@ final class ReplicaSupervisor {
     private static final Duration STUCK_LOAD = Duration.ofMinutes(15);
 
     private final ReplicaConfig config;
-private final Membership membership;
+    private final Membership membership;
     private final ReplicaFolder folder;
     private final HostedMachine machine;
     private final Peers peers;
@@ -76,7 +75,6 @@ private final Membership membership;
     private final MarkDeputy deputy;
     private @Nullable RestartState restartState;
     private @Nullable Position previousLast;
-    
 
     /** Whether this node has neither known a leader nor stood since it loaded its disk. */
     private boolean beforeFirstElection;
@@ -86,7 +84,9 @@ private final Membership membership;
     private boolean failedToLoad;
 
     ReplicaSupervisor(
-            ReplicaConfig config, Membership membership, ReplicaFolder folder,
+            ReplicaConfig config,
+            Membership membership,
+            ReplicaFolder folder,
             HostedMachine machine,
             Peers peers,
             HighWaterMarkStore marks,
@@ -94,7 +94,7 @@ private final Membership membership;
             Runnable awaitListener,
             long minSnapshotGapBytes) {
         this.config = config;
-this.membership = membership;
+        this.membership = membership;
         this.folder = folder;
         this.machine = machine;
         this.peers = peers;
@@ -155,8 +155,8 @@ this.membership = membership;
         if (suspectDisk) {
             folder.checkWritable();
         }
-        var loading = new Replica(
-                config, membership, folder, machine, peers, marks, seeker::pending, minSnapshotGapBytes);
+        var loading =
+                new Replica(config, membership, folder, machine, peers, marks, seeker::pending, minSnapshotGapBytes);
         try {
             watchdog.allow(STUCK_LOAD);
             loading.ratis().start();
@@ -233,12 +233,15 @@ this.membership = membership;
             current.admit(current.floor().get());
         }
         long polledNanos = marks.lease().nowNanos();
-        List<PeerState> heard = current.isOpen() ? peers.askAll(null) : peers.askContacts(seeker.mayAsk(isEarly()) ? catchUp(current) : null);
-if (folder.remember()) {
-LOG.info("{}: {}", config.name(), describe(folder.roster()));
-}
-Roster roster = membership.roster();
-List<PeerState> states = heard.stream().filter(peer -> roster.includes(peer.name())).toList();
+        List<PeerState> heard = current.isOpen()
+                ? peers.askAll(null)
+                : peers.askContacts(seeker.mayAsk(isEarly()) ? catchUp(current) : null);
+        if (folder.remember()) {
+            LOG.info("{}: {}", config.name(), describe(folder.roster()));
+        }
+        Roster roster = membership.roster();
+        List<PeerState> states =
+                heard.stream().filter(peer -> roster.includes(peer.name())).toList();
         marks.meet(states);
         current.see(states);
         PeerState own = current.state();
@@ -266,15 +269,15 @@ List<PeerState> states = heard.stream().filter(peer -> roster.includes(peer.name
             return REST;
         }
         if (roster.removed().contains(config.name())) {
-say(Admission.outsider(config.name(), roster));
-if (current.floor().isPresent()) {
-// Only a new run ends an election that this node has called.
-stop();
-restartState = null;
-}
-return AFTER_FAILURE;
-}
-current.floor().ifPresent(floor -> seeker.updateMark(current, floor, own, states));
+            say(Admission.outsider(config.name(), roster));
+            if (current.floor().isPresent()) {
+                // Only a new run ends an election that this node has called.
+                stop();
+                restartState = null;
+            }
+            return AFTER_FAILURE;
+        }
+        current.floor().ifPresent(floor -> seeker.updateMark(current, floor, own, states));
         if (lag.isStuck(
                 current.isOpen(),
                 ratis.applied(),
@@ -335,21 +338,26 @@ current.floor().ifPresent(floor -> seeker.updateMark(current, floor, own, states
     /** The terms below a floor are climbed by elections that must fail, and these should be quick. */
     private boolean couldElect(PeerState own, List<PeerState> states) {
         List<String> voters = states.stream()
-                .filter(peer -> peer.epoch().equals(own.epoch()) && peer.hasReachedItsTerm()).map(PeerState::name).toList();
+                .filter(peer -> peer.epoch().equals(own.epoch()) && peer.hasReachedItsTerm())
+                .map(PeerState::name)
+                .toList();
         return own.hasReachedItsTerm() && membership.isMajorityWith(voters);
     }
 
     private static String describe(Roster roster) {
-Roster.Change change = roster.change();
-return "The control nodes are " + String.join(", ", roster.members().keySet()) + "."
- + (change == null ? "" : " " + change.by() + " has asked to " + (change.joinsAt() == null ? "remove " : "add ") + change.name() + ".");
-}
+        Roster.Change change = roster.change();
+        return "The control nodes are " + String.join(", ", roster.members().keySet()) + "."
+                + (change == null
+                        ? ""
+                        : " " + change.by() + " has asked to " + (change.joinsAt() == null ? "remove " : "add ")
+                                + change.name() + ".");
+    }
 
     private String obstacleWhileOpen(List<PeerState> states, List<String> absent) {
         if (!membership.includesThisNode()) {
-return Admission.outsider(config.name(), membership.roster()).reason();
-}
-if (!membership.isMajorityWith(PeerState.names(states))) {
+            return Admission.outsider(config.name(), membership.roster()).reason();
+        }
+        if (!membership.isMajorityWith(PeerState.names(states))) {
             return peers.refusals() + Admission.withoutMajority(absent);
         }
         return marks.failure()

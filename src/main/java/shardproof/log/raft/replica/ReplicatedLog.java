@@ -1,8 +1,5 @@
 package shardproof.log.raft.replica;
 
-import shardproof.log.NotLeaderException;
-import shardproof.log.raft.Roster;
-import shardproof.log.raft.Membership;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -22,8 +19,11 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.util.ExitUtils;
 import org.jspecify.annotations.Nullable;
 import shardproof.log.Machine;
+import shardproof.log.NotLeaderException;
 import shardproof.log.raft.HostedMachine;
+import shardproof.log.raft.Membership;
 import shardproof.log.raft.ReplicaConfig;
+import shardproof.log.raft.Roster;
 import shardproof.log.raft.admission.Admission;
 import shardproof.log.raft.admission.HighWaterMarkStore;
 import shardproof.log.raft.admission.Peers;
@@ -49,7 +49,7 @@ public final class ReplicatedLog implements AutoCloseable {
     }
 
     private final Membership membership;
-private final ReplicaFolder folder;
+    private final ReplicaFolder folder;
     private final Peers peers;
     private final HighWaterMarkStore marks;
     private final ReplicaSupervisor supervisor;
@@ -65,13 +65,19 @@ private final ReplicaFolder folder;
             throws IOException {
         var hosted = new HostedMachine(machine);
         this.membership = new Membership(config);
-this.peers = new Peers(config, membership);
+        this.peers = new Peers(config, membership);
         this.folder = ReplicaFolder.open(config, membership);
         this.marks = new HighWaterMarkStore(config, membership);
         this.supervisor = new ReplicaSupervisor(
                 config, membership, folder, hosted, peers, marks, watchdog, this::awaitListener, minSnapshotGapBytes);
         this.leadership = new Leadership(
-                config.name(), supervisor::replica, hosted, marks, peers, new LeadershipCheck(config.name(), peers), listener);
+                config.name(),
+                supervisor::replica,
+                hosted,
+                marks,
+                peers,
+                new LeadershipCheck(config.name(), peers),
+                listener);
     }
 
     /**
@@ -132,17 +138,17 @@ this.peers = new Peers(config, membership);
     /** Where each member's log is reached now, as {@code host:port} by name. */
     public Map<String, String> addresses() {
         return membership.addresses();
-}
+    }
 
-/** The newest that this node has heard of. */
-public Roster roster() {
-return membership.roster();
-}
+    /** The newest that this node has heard of. */
+    public Roster roster() {
+        return membership.roster();
+    }
 
-/** @throws NotLeaderException unless this node leads */
-public MemberChanges members() {
-return leadership.changes().orElseThrow(() -> new NotLeaderException("this node does not lead"));
-}
+    /** @throws NotLeaderException unless this node leads */
+    public MemberChanges members() {
+        return leadership.changes().orElseThrow(() -> new NotLeaderException("this node does not lead"));
+    }
 
     /** Never blocks. */
     public ReplicaHealth health() {
@@ -153,7 +159,8 @@ return leadership.changes().orElseThrow(() -> new NotLeaderException("this node 
         }
         DivisionInfo info = replica.ratis().info();
         return new ReplicaHealth(
-                replica.isOpen() && membership.includesThisNode(), info.getCurrentRole().name().toLowerCase(Locale.ROOT),
+                replica.isOpen() && membership.includesThisNode(),
+                info.getCurrentRole().name().toLowerCase(Locale.ROOT),
                 info.getCurrentTerm(),
                 info.getLastAppliedIndex(),
                 obstacle.reason(),

@@ -1,6 +1,5 @@
 package shardproof.log.raft.replica;
 
-import shardproof.api.UnavailableException;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -13,6 +12,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import shardproof.api.UnavailableException;
 import shardproof.log.BatchingLog;
 import shardproof.log.Log;
 import shardproof.log.NotLeaderException;
@@ -95,7 +95,9 @@ final class TermLog implements Log, AutoCloseable {
             recoveries.waitOutEarlierEpochs(running);
         } else if (ratis.lastChange().equals(Position.EMPTY)) {
             FirstTerm.awaitMarksOf(
-                    replica.membership().quorum().names(), marks, () -> replica.isOpen() && ratis.leads(term) && running.getAsBoolean());
+                    replica.membership().quorum().names(),
+                    marks,
+                    () -> replica.isOpen() && ratis.leads(term) && running.getAsBoolean());
         }
         List<byte[]> opening = machine.openingEntries(replica.epoch());
         // Ratis has committed an entry of its own in this term.
@@ -164,20 +166,22 @@ final class TermLog implements Log, AutoCloseable {
     }
 
     /** Commits an empty batch, and returns its position once no restart can lose it. Any thread may call. */
-Position settleBarrier(Duration patience) {
-var waited = Stopwatch.createStarted();
-Position barrier = replica.ratis().commit(term, List.of()).position();
-try {
-settle(barrier, () -> waited.elapsed().compareTo(patience) < 0, () -> false);
-} catch (NotLeaderException e) {
-// Only an append that waits would ever end the stall, and such a one reports it again at once.
-stalled = false;
-throw replica.ratis().leads(term) ? new UnavailableException("the members cannot change while " + NO_MARK) : e;
-}
-return barrier;
-}
+    Position settleBarrier(Duration patience) {
+        var waited = Stopwatch.createStarted();
+        Position barrier = replica.ratis().commit(term, List.of()).position();
+        try {
+            settle(barrier, () -> waited.elapsed().compareTo(patience) < 0, () -> false);
+        } catch (NotLeaderException e) {
+            // Only an append that waits would ever end the stall, and such a one reports it again at once.
+            stalled = false;
+            throw replica.ratis().leads(term)
+                    ? new UnavailableException("the members cannot change while " + NO_MARK)
+                    : e;
+        }
+        return barrier;
+    }
 
-Optional<String> failure() {
+    Optional<String> failure() {
         return writes.failure();
     }
 

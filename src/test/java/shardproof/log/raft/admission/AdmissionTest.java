@@ -1,7 +1,5 @@
 package shardproof.log.raft.admission;
 
-import shardproof.log.raft.Quorum;
-import shardproof.log.raft.Roster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -12,6 +10,8 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import shardproof.log.raft.Epoch;
 import shardproof.log.raft.Position;
+import shardproof.log.raft.Quorum;
+import shardproof.log.raft.Roster;
 
 /** The rules whose races a test on real servers would meet only by luck. */
 class AdmissionTest {
@@ -41,7 +41,8 @@ class AdmissionTest {
         var last = new Position(3, 50);
         var others = List.of(report("b", 3, last));
         var complete = new Mark(0, last, 3L);
-        Function<Mark, Admission.Outcome> withMarkOfC = mark -> Admission.byPeers(Quorum.of(NAMES),
+        Function<Mark, Admission.Outcome> withMarkOfC = mark -> Admission.byPeers(
+                Quorum.of(NAMES),
                 report("a", 1, Position.EMPTY),
                 others,
                 others,
@@ -99,7 +100,9 @@ class AdmissionTest {
                 StoreAccess.UNKNOWN,
                 0,
                 Set.of(),
-                0, null, Roster.assumed(Map.of()));
+                0,
+                null,
+                Roster.assumed(Map.of()));
         assertThat(Admission.superseding(2, report("a", 2, new Position(2, 9)), List.of(stray)))
                 .isEmpty();
     }
@@ -131,6 +134,8 @@ class AdmissionTest {
                 StoreAccess.UNKNOWN,
                 0,
                 Set.of(),
-                0, null, Roster.assumed(Map.of()));
+                0,
+                null,
+                Roster.assumed(Map.of()));
     }
 }

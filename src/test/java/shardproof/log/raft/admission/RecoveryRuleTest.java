@@ -1,6 +1,5 @@
 package shardproof.log.raft.admission;
 
-import shardproof.log.raft.Roster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import shardproof.log.raft.Epoch;
 import shardproof.log.raft.Position;
 import shardproof.log.raft.Recovery;
+import shardproof.log.raft.Roster;
 
 /** The node a is told to recover, and b has an empty disk. */
 class RecoveryRuleTest {
@@ -53,7 +53,11 @@ class RecoveryRuleTest {
 
     private static Admission.Outcome recover(List<PeerState> others, Marks marks, String... lost) {
         return Admission.byOperator(
-                new Recovery("fire", Set.of(lost)), Roster.assumed(Map.of("a", "", "b", "", "c", "")), report("a", OWN), others, marks);
+                new Recovery("fire", Set.of(lost)),
+                Roster.assumed(Map.of("a", "", "b", "", "c", "")),
+                report("a", OWN),
+                others,
+                marks);
     }
 
     private static PeerState report(String name, Position last) {
@@ -73,6 +77,8 @@ class RecoveryRuleTest {
                 StoreAccess.UNKNOWN,
                 0,
                 Set.of(),
-                0, null, Roster.assumed(Map.of()));
+                0,
+                null,
+                Roster.assumed(Map.of()));
     }
 }

@@ -1,6 +1,5 @@
 package shardproof.log.raft.ratis;
 
-import shardproof.log.raft.Membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import shardproof.log.ListMachine;
 import shardproof.log.raft.Epoch;
 import shardproof.log.raft.HostedMachine;
+import shardproof.log.raft.Membership;
 import shardproof.log.raft.ReplicaConfig;
 import shardproof.log.raft.replica.TestCluster;
 
@@ -28,7 +28,9 @@ class EvictorTest {
     void theLogClosesWhileItsEvictorWaitsForTheLock(@TempDir Path root) throws Exception {
         try (var cluster = new TestCluster(root, 3)) {
             ReplicaConfig config = cluster.nodes.getFirst().config(null);
-            try (var server = new RatisServer(config, new Membership(config),
+            try (var server = new RatisServer(
+                    config,
+                    new Membership(config),
                     root.resolve("ratis"),
                     Epoch.first(config.group()),
                     new HostedMachine(new ListMachine()),

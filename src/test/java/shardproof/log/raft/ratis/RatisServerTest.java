@@ -1,6 +1,5 @@
 package shardproof.log.raft.ratis;
 
-import shardproof.log.raft.Membership;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -62,6 +61,7 @@ import shardproof.log.ListMachine;
 import shardproof.log.raft.Batch;
 import shardproof.log.raft.Epoch;
 import shardproof.log.raft.HostedMachine;
+import shardproof.log.raft.Membership;
 import shardproof.log.raft.Position;
 import shardproof.log.raft.ReplicaConfig;
 import shardproof.log.raft.replica.Hooks;
@@ -247,7 +247,9 @@ class RatisServerTest {
     }
 
     private void start(UnaryOperator<NettyServerBuilder> front) throws IOException {
-        server = new RatisServer(config, new Membership(config),
+        server = new RatisServer(
+                config,
+                new Membership(config),
                 root.resolve("ratis"),
                 Epoch.first(config.group()),
                 hosted,

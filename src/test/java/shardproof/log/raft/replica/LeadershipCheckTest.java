@@ -1,12 +1,11 @@
 package shardproof.log.raft.replica;
 
-import java.util.Map;
-import shardproof.log.raft.Roster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Tag;
@@ -16,6 +15,7 @@ import shardproof.log.Log;
 import shardproof.log.NotLeaderException;
 import shardproof.log.raft.Epoch;
 import shardproof.log.raft.Position;
+import shardproof.log.raft.Roster;
 import shardproof.log.raft.admission.Floor;
 import shardproof.log.raft.admission.PeerState;
 import shardproof.log.raft.admission.Presence;
@@ -79,7 +79,9 @@ class LeadershipCheckTest {
                 StoreAccess.UNKNOWN,
                 0,
                 Set.of(),
-                0, null, Roster.assumed(Map.of()));
+                0,
+                null,
+                Roster.assumed(Map.of()));
         return LeadershipCheck.wouldFollow(report, EPOCH, 5);
     }
 }

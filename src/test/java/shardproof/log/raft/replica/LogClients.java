@@ -1,28 +1,14 @@
 package shardproof.log.raft.replica;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static shardproof.log.ListMachine.padded;
 
-import com.google.common.base.Stopwatch;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Random;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.log.ListMachine;
 import shardproof.log.Log;
 import shardproof.log.NotLeaderException;
@@ -30,8 +16,8 @@ import shardproof.log.raft.replica.TestCluster.Node;
 
 /** Clients that write and read on their nodes for as long as these lead, and check that no read misses an acknowledged entry. */
 final class LogClients {
-final List<String> acknowledged = new CopyOnWriteArrayList<>();
-final AtomicBoolean done = new AtomicBoolean();
+    final List<String> acknowledged = new CopyOnWriteArrayList<>();
+    final AtomicBoolean done = new AtomicBoolean();
 
     void client(Node node) {
         for (int n = 0; !done.get(); n++) {

@@ -1,31 +1,22 @@
 package shardproof.log.raft.replica;
 
-import static shardproof.log.raft.replica.LogClients.missing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
-import static shardproof.log.ListMachine.padded;
+import static shardproof.log.raft.replica.LogClients.missing;
 
 import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import shardproof.log.ListMachine;
-import shardproof.log.Log;
-import shardproof.log.NotLeaderException;
 import shardproof.log.raft.replica.TestCluster.Node;
 
 /**
@@ -41,7 +32,7 @@ class RandomFaultsTest {
     Path root;
 
     private final LogClients load = new LogClients();
-private final List<String> acknowledged = load.acknowledged;
+    private final List<String> acknowledged = load.acknowledged;
 
     @ParameterizedTest
     @Execution(CONCURRENT)
@@ -135,5 +126,4 @@ private final List<String> acknowledged = load.acknowledged;
             TestCluster.sleep(10);
         }
     }
-
 }

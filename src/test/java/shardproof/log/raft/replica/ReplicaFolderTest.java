@@ -1,7 +1,5 @@
 package shardproof.log.raft.replica;
 
-import shardproof.log.raft.Membership;
-import shardproof.log.raft.ReplicaConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -9,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import shardproof.log.raft.Membership;
+import shardproof.log.raft.ReplicaConfig;
 
 class ReplicaFolderTest {
     /** A cause outside the files fails the load of the empty folder too, again and again. */
@@ -30,7 +30,7 @@ class ReplicaFolderTest {
         }
     }
 
-private static ReplicaFolder open(ReplicaConfig config) throws IOException {
-return ReplicaFolder.open(config, new Membership(config));
-}
+    private static ReplicaFolder open(ReplicaConfig config) throws IOException {
+        return ReplicaFolder.open(config, new Membership(config));
+    }
 }

@@ -1,11 +1,8 @@
 package shardproof.log.raft.replica;
 
-import com.google.common.base.Throwables;
-import java.util.function.Function;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import com.google.common.reflect.Reflection;
@@ -31,10 +28,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -72,20 +72,21 @@ public final class TestCluster implements AutoCloseable {
     private final Path root;
     private final UUID group = UUID.randomUUID();
     private final Link[][] links;
-private final int founders;
+    private final int founders;
 
-public TestCluster(Path root, int size) throws IOException {
-this(root, size, 0);
-}
+    public TestCluster(Path root, int size) throws IOException {
+        this(root, size, 0);
+    }
 
-/** @param spares how often {@link #newcomer} may be called */
-TestCluster(Path root, int size, int spares) throws IOException {
-this.root = root;
-this.work = root.resolve("work");
-this.nodes = new CopyOnWriteArrayList<>(IntStream.range(0, size).mapToObj(Node::new).toList());
-this.founders = size;
-this.links = new Link[size + spares][size + spares];
-for (Link[] row : links) {
+    /** @param spares how often {@link #newcomer} may be called */
+    TestCluster(Path root, int size, int spares) throws IOException {
+        this.root = root;
+        this.work = root.resolve("work");
+        this.nodes = new CopyOnWriteArrayList<>(
+                IntStream.range(0, size).mapToObj(Node::new).toList());
+        this.founders = size;
+        this.links = new Link[size + spares][size + spares];
+        for (Link[] row : links) {
             for (int to = 0; to < row.length; to++) {
                 row[to] = new Link();
             }
@@ -121,7 +122,7 @@ for (Link[] row : links) {
         volatile StoreHook hook = (_, _, request) -> request.call();
 
         private boolean moved;
-private volatile InetSocketAddress bound;
+        private volatile InetSocketAddress bound;
 
         Node(int index) {
             this.index = index;
@@ -132,7 +133,9 @@ private volatile InetSocketAddress bound;
         public ReplicaConfig config(Recovery recover) throws IOException {
             Map<String, String> peers = new HashMap<>();
             // Every node keeps its first settings, which list no later newcomer.
-nodes.stream().limit(Math.max(founders, index + 1)).forEach(peer -> peers.put(peer.name, links[index][peer.index].address()));
+            nodes.stream()
+                    .limit(Math.max(founders, index + 1))
+                    .forEach(peer -> peers.put(peer.name, links[index][peer.index].address()));
             var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), Ports.take(1));
             return new ReplicaConfig(
                     name,
@@ -181,7 +184,7 @@ nodes.stream().limit(Math.max(founders, index + 1)).forEach(peer -> peers.put(pe
         }
 
         void aim(InetSocketAddress address) {
-bound = address;
+            bound = address;
             // A node announces the address of its link to itself, which must be no way round a frozen link.
             (moved ? nodes : besides(this)).forEach(peer -> links[peer.index][index].aim(address));
         }
@@ -300,42 +303,46 @@ bound = address;
     }
 
     /** A further node, which is not started. The nodes that came before it all reach it over its link to itself. */
-Node newcomer() {
-var node = new Node(nodes.size());
-node.moved = true;
-nodes.add(node);
-nodes.stream().filter(peer -> peer.bound != null).forEach(peer -> peer.aim(peer.bound));
-return node;
-}
+    Node newcomer() {
+        var node = new Node(nodes.size());
+        node.moved = true;
+        nodes.add(node);
+        nodes.stream().filter(peer -> peer.bound != null).forEach(peer -> peer.aim(peer.bound));
+        return node;
+    }
 
-MemberChanges.View add(Node node) {
-return change(members -> members.add(node.name, link(node, node).address(), "ana"));
-}
+    MemberChanges.View add(Node node) {
+        return change(members -> members.add(node.name, link(node, node).address(), "ana"));
+    }
 
-MemberChanges.View remove(Node node) {
-return change(members -> members.remove(node.name, "ana"));
-}
+    MemberChanges.View remove(Node node) {
+        return change(members -> members.remove(node.name, "ana"));
+    }
 
-/** Asks one leader after another, as a client does. */
-MemberChanges.View change(Function<MemberChanges, CompletableFuture<MemberChanges.View>> request) {
-MemberChanges.View[] view = new MemberChanges.View[1];
-await("a change of the members", () -> nodes.stream().anyMatch(node -> {
-ReplicatedLog running = node.replica;
-try {
-view[0] = running == null ? null : request.apply(running.members()).join();
-} catch (NotLeaderException | CompletionException e) {
-Throwable cause = Throwables.getRootCause(e);
-if (!(cause instanceof NotLeaderException)) {
-Throwables.throwIfUnchecked(cause);
-throw e;
-}
-}
-return view[0] != null;
-}));
-return view[0];
-}
+    /** Asks one leader after another, as a client does. */
+    MemberChanges.View change(Function<MemberChanges, CompletableFuture<MemberChanges.View>> request) {
+        MemberChanges.View[] view = new MemberChanges.View[1];
+        await(
+                "a change of the members",
+                () -> nodes.stream().anyMatch(node -> {
+                    ReplicatedLog running = node.replica;
+                    try {
+                        view[0] = running == null
+                                ? null
+                                : request.apply(running.members()).join();
+                    } catch (NotLeaderException | CompletionException e) {
+                        Throwable cause = Throwables.getRootCause(e);
+                        if (!(cause instanceof NotLeaderException)) {
+                            Throwables.throwIfUnchecked(cause);
+                            throw e;
+                        }
+                    }
+                    return view[0] != null;
+                }));
+        return view[0];
+    }
 
-public TestCluster start() throws IOException {
+    public TestCluster start() throws IOException {
         for (Node node : nodes) {
             if (node.replica == null) {
                 node.start();
