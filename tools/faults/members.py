@@ -14,7 +14,9 @@ PASSING = ("undone", "no majority", "no control node of that name answers", "has
 
 
 class Members:
-    def __init__(self, cluster: Cluster, recorder: Recorder, dice: random.Random, equip: Callable[[Node], None]) -> None:
+    def __init__(
+        self, cluster: Cluster, recorder: Recorder, dice: random.Random, equip: Callable[[Node], None]
+    ) -> None:
         self._cluster = cluster
         self._recorder = recorder
         self._dice = dice

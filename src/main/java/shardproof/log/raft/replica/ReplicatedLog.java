@@ -145,7 +145,7 @@ public final class ReplicatedLog implements AutoCloseable {
         return membership.roster();
     }
 
-    /** @throws NotLeaderException unless this node leads */
+    /** Throws {@link NotLeaderException} unless this node leads. */
     public MemberChanges members() {
         return leadership.changes().orElseThrow(() -> new NotLeaderException("this node does not lead"));
     }
