@@ -35,6 +35,8 @@ Both are now bound by the four cores, on which the workers spend 20 core-seconds
 **Its 15 s are missed, and the full load was not run again.** The model charged nothing for the question of expiry, although the real task reads every page and sends two HEADs for each.
 It does now. In the small run of three jobs, that adds 2,120 requests to the work store to 2,478, and 9,320 HEADs. So the 51 s that it once showed were too low, and the next full run will show more.
 
+The slower step also showed that checks which are ready together made two listings, since the first to ask got one to itself. Their listing now waits two ticks for the rest.
+
 | Option | Why it was not built |
 |---|---|
 | Believe a proof that an earlier gate of the same wave has made | The dangerous order is to copy an archive, certify the copy, delete the original and release the copy. Only a look at the release sees that. |

@@ -51,6 +51,9 @@ import shardproof.task.Task;
 public final class ChangeDetector {
     private static final int MAX_LISTINGS = 8;
 
+    /** The first may come at once. */
+    private static final int GATHERING_TICKS = 2;
+
     public final TableSurveys surveys;
 
     private final Session session;
@@ -133,6 +136,10 @@ public final class ChangeDetector {
      */
     public CompletableFuture<ListingSnapshot> listForGate(
             Scope scope, String caller, Predicate<ListingSnapshot> permits) {
+        if (busy.isDone() && session.checks.isShared()) {
+            // Checks that were ready together ask one after another, and the first would get a listing to itself.
+            occupy(session.alarms.after(GATHERING_TICKS));
+        }
         return enqueue(List.of(), scope, caller, null).thenCompose(first -> {
             Set<SecondLook> looks = permits.test(first.listing()) ? looksAt(scope) : Set.of();
             return looks.isEmpty()

@@ -18,6 +18,11 @@ public final class Cohort {
         this.alarms = alarms;
     }
 
+    /** Whether the latest caller found others preparing. */
+    public boolean isShared() {
+        return preparing.size() > 1;
+    }
+
     /** Completes after {@code own}, once those that were then under way have ended too, or have taken too long. */
     public CompletableFuture<?> after(CompletableFuture<?> own) {
         preparing.removeIf(CompletableFuture::isDone);
