@@ -54,6 +54,21 @@ With every node a candidate, or with the marks and every node struck, the runs h
 | `LeaderStateImpl.checkProgress` | A newcomer's first answer is overdue before it is asked, given our leader's patience. | It gets 20 s. |
 | `ServerImplUtils` | A server refuses to load in a group that lacks it. This one was found by a test, as a newcomer that never answered once the store had a roster. | The empty log's voters include the node itself. |
 
+## Runs
+
+All ran once, on four cores of a VM with a load of 40 to 70, which they shared with tests or a compiler.
+
+| Run | Result |
+|---|---|
+| `tools/faults run --kinds 'change members *' --faults 4 --seed 2` | No violation in 3,768 replies. The longest time without a status was 20.5 s. |
+| The same with seed 1 and all seven kinds | Every change ended, but the run counts for nothing: its archives lay in memory by mistake, so the gate refused them, and the checker reported 45 violations. |
+| `fleet replace-revoked` | Unaided, with right answers. The newcomer had joined 22 s after its start. |
+| `fleet grow-to-five`, twice | Right answers, but **it misses its 30 s,** with 44 and 39 s. In the second run, the three cold processes took about 25 s until they first heard a peer. Each addition then took 3 to 5 s, and the second command took 6 s to arrive. |
+| A cluster that 0.8.0 made | It opens with the same key, and lists its members. |
+
+**The restart under load is not cured.** In the run with seed 1, killing all nodes gave 31.6 s without a status. One node listened after about 10 s, took 13 s more to load its log and hear its peers, and 4 s to catch up.
+So most of the time again goes before the first election, as [the earlier profile](cost-of-faults.md#the-restart-profiled-by-class) found. The 13 s were not profiled, and are the place to look next.
+
 ## What stays
 
 - If the leader dies in the instant in which only the joining or leaving node holds the change's entry, that node has the best log and cannot be elected. The cluster may then wait until the leader is back, or that node is stopped. No test has met this.
