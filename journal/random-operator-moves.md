@@ -143,3 +143,14 @@ Session 3. We traced the 14 seeds of the two sections above, with the ledger's r
 The three open ones fail an audit on late rows that have not passed the gate. The changes of the model were made by the author of the fixes, and nobody else has read them.
 
 We also let a retired release of another job account for a vanished source, and took that back: [the reason against it](three-reports-from-a-record.md) still holds.
+
+New seeds ran on two cores that also ran other tests, so they are few.
+
+| Seeds | Build | Failed |
+|---|---|---|
+| About 450 from 720,000 | Before these changes | 720070 and 720312, which pass with the mended model, and the two open ones below |
+| About 100 from 720,500 | With most of the mended model | 720513, which [passed erased rows](bugs/withdrawal-revives-outdated-remainder.md) |
+| About 100 from 720,700 to 723,071, only those with a withdrawal after three erasures | With all fixes | None |
+| About 100 from 724,000 | The same | None |
+
+Seed 720011 (`TOP_UP 0 103, TOP_UP 0 98, MIGRATE 10 43, ERASE 0 11`) fails an audit after a migration into other units. Seed 720379 (`START 7 8, MIGRATE 5 64, ERASE 4 38, REWRITE 4 15, MIGRATE 10 24`) refuses a second migration after a renaming.
