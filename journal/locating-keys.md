@@ -63,6 +63,8 @@ This shard is barely large enough for a locator, and the lookups were still cons
 | Work store: GB read; written | 2.28; 1.36 | 1.42; 1.67 |
 | Work store: reads | 7,207 | 8,071 |
 
+With the lookups in any order, one more run gave the same answer, and its drill-down took 2.6 s. The machine was quieter by then.
+
 The simulated load charges the new tasks. It ran once with ten shards of the target's size, nine of them damaged, and 66 workers. Lookups made 10,000 of its 299,000 requests to the work store, and second reads 75,000. The full load was not run.
 
 ## Wrong guesses
