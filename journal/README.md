@@ -197,6 +197,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Which tasks get a second copy](stragglers.md)
 - [Spot workers lose little](spot-workers.md)
 - [An outage pauses a run, and never ends it](waiting-out-outages.md)
+- [The fleet scenarios](fleet-scenarios.md)
 - [What each fault costs a running job](cost-of-faults.md)
 - [The sizes of the last scans, second reads and joins](task-sizes.md)
 - [Small tasks that wait for S3](light-tasks.md)
@@ -205,6 +206,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Uniqueness tasks that carried their whole shard](large-task-descriptions.md) is **replaced in part** by [work-store-requests.md](work-store-requests.md).
 - [The leader's heap at 120 million files](leader-heap.md) is **replaced in part** by [a-hundred-jobs.md](a-hundred-jobs.md).
 - [A fail-over with 1,000 workers](fail-over-at-scale.md)
+- [Equal requests for `status` share an answer](shared-status.md)
 - [Scaling out](scaling-out.md)
 - [Gates and tails at 120 million files](gates-and-tails-at-scale.md)
 - [A hundred jobs and a billion files in 2 GB](a-hundred-jobs.md)

@@ -73,4 +73,4 @@ The time left counted every row that was read as done, so a fleet that kept losi
 A tester (a model) changed a copy of the worker so that it cut every scan into two to seven parts, and broke off at random between files. Some 4,000 fast tests and 33 tests of database sources then ran.
 Eight failed, and none for a wrong answer: six count how often a damaged file is read, which the last part does once more, and two expect a result where the copy gave a checkpoint. `ScansInPartsTest` keeps the main cases.
 
-Two real workers, each signalled about every 15 s, gave the right keys also when the leader was killed twice or scratch objects were lost. With lives of about 8 s on crowded cores, two such jobs had not ended after 200 s, and the cause was not sought.
+Two real workers, each signalled about every 15 s, gave the right keys also when the leader was killed twice or scratch objects were lost. With lives of about 8 s on crowded cores, two such jobs had not ended after 200 s, and the cause was [sought later](fleet-scenarios.md#workers-that-live-8-s).

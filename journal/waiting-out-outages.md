@@ -27,7 +27,7 @@ The client waits for a cluster for as long as it takes, and `--timeout` bounds t
 | A gate, and the release at a run's end | A release must follow its request closely. |
 | The shards of a database that is down, after ten minutes | One dead server of 150 would otherwise hold up all verdicts. |
 | Expired keys or a full disk under `--state` | Keys from the environment cannot change, and the command holds the folder. |
-| A run whose leader cannot itself read the work store, in the few steps that need that | Not done. These reads are shared with gates and acts, which must not wait. |
+| A run whose leader cannot itself read the work store, in the few steps that need that | Not done at first. [Now it waits too.](bugs/leader-read-ends-run-in-outage.md) |
 
 ## Options that lost
 

@@ -141,6 +141,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [`cluster up` waited two minutes for revoked workers](local-cluster-dead-after-revocation.md)
 - [`credentials init` made a new authority beside old credentials](new-authority-beside-old-credentials.md)
 - [An old disk beside a wiped work store accepted a revoked node](old-disk-and-wiped-store-accept-revoked-node.md)
+- [One job's outage held up `audit --all`](one-outage-holds-up-all-audits.md) (**left open**)
 - [The alarm for lost rows ended at the next void](page-alarm-ends-early.md)
 - [The count of released files included files that must stay](page-counts-files-that-must-stay.md)
 - [The page dropped the advice to keep a row](page-drops-advice-to-keep.md)
@@ -358,6 +359,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [One late row hid the loss of accepted rows](late-row-hides-loss-of-accepted-rows.md)
 - [Many late rows hid what an acceptance had given up](late-rows-hide-accepted-loss.md)
 - [A leader that may list the archive, but not ask when it expires](leader-may-not-ask-about-expiry.md)
+- [An outage ended a run if the leader itself had to read just then](leader-read-ends-run-in-outage.md)
 - [A command was recorded although its caller had left while its map was stored](leaver-recorded-after-its-map.md)
 - [An erasure's list freed a late row of a sibling table](list-frees-row-of-sibling-table.md)
 - [One listing exhausts the heap of a control node](listing-fills-heap.md)
@@ -820,6 +822,10 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [`restore` merged releases that contradict each other](restore-merges-conflicting-releases.md)
 - [Any edit of a source's settings excused its released files' columns](settings-edit-hides-folder-column.md)
 
+## `scale`
+
+- [A scale run on a generated set admitted only one machine's worker](scale-run-used-one-worker.md)
+
 ## `scan`
 
 - [A later year's schema stopped a released year's audits](later-rows-stop-audit.md)
@@ -912,6 +918,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [One worker with wrong keys stalls two sound ones](bad-keys-stall-sound-workers.md)
 - [A control node without its folder accepted a revoked one](blank-node-accepts-revoked-one.md)
 - [A fault run's operator left the blanks of a job without files](blanks-of-ballast-refuse-certificate.md)
+- [A sound worker of a large fleet could be called slow](busy-worker-called-slow.md)
 - [A renamed column escaped the rule for chained jobs](chain-after-column-renamed.md)
 - [A rotten archive counted as whole for a source that was deleted on a check](chain-ignores-refused-archive-file.md)
 - [The chain rule missed a column's folder in another letter case](chain-misses-lowercased-folder.md)
