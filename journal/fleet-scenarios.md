@@ -15,6 +15,7 @@ Each row is one run, and **every one ended unaided with the right verdicts and k
 | `work-store-down` | Full | 257 | 1.13 | 11.6 |
 | `work-store-hangs` | Full | 264 | 1.09 | 12.7 |
 | `lives-20s-terminated` | Light | 121 | 1.02 | 0.6 |
+| `add-workers` | Light | 63 | 1.03 | 0.5 |
 | `all-replaced` | Light | 91 | 1.14 | 0.6 |
 | `zone-lost` | Light | 274 | 1.12 | 9.8 |
 | `leader-killed` | Light | 235 | 1.02 | 13.8 |
@@ -36,7 +37,7 @@ Each row is one run, and **every one ended unaided with the right verdicts and k
 
 In `rolling-restart` no starved node was back within the 25 s that the scenario waits, so it took down a majority. That explains the silence, and the run should be repeated on free cores.
 
-**Not run since the port:** `half-killed`, `half-terminated`, `lives-20s-killed`, `lives-20s-long-scans-killed`, `lives-8s-killed`, `lives-8s-terminated`, `add-workers`, `all-controls-killed`, `leader-mute`, `leader-deaf-to-workers`, `workers-deaf`, `worker-slow-network`, `worker-slow-cpu`, `worker-disk-full`, `worker-disk-slow`, `worker-flips-some-reads`, `leader-disk-slow`, `leader-disk-crawls`, `work-store-slow`, `scratch-loses-some`, `s3-errors`, `rolling-upgrade`.
+**Not run since the port:** `half-killed`, `half-terminated`, `lives-20s-killed`, `lives-20s-long-scans-killed`, `lives-8s-killed`, `lives-8s-terminated`, `all-controls-killed`, `leader-mute`, `leader-deaf-to-workers`, `workers-deaf`, `worker-slow-network`, `worker-slow-cpu`, `worker-disk-full`, `worker-disk-slow`, `worker-flips-some-reads`, `leader-disk-slow`, `leader-disk-crawls`, `work-store-slow`, `scratch-loses-some`, `s3-errors`, `rolling-upgrade`.
 
 ## Workers that live 8 s
 
