@@ -7,7 +7,7 @@ The first port read a whole file for each range that it served, which made the t
 
 ## Results
 
-Each row is one run, and **every one ended unaided with the right verdicts and keys.** Three to five clusters, builds and tests shared four cores, so the seconds show crowding more than faults, and no ratio of times is given.
+Each row is one run, and **every one in the table ended unaided with the right verdicts and keys.** Three to five clusters, builds and tests shared four cores, so the seconds show crowding more than faults, and no ratio of times is given.
 `--light` has three workers and a third of the rows, and took 55 s undisturbed on free cores under the earlier script. The full size took 96 s beside a compilation.
 
 | Scenario | Size | Seconds | Reads, over the input's size (over the undisturbed run's in the first row) | Longest silence of `status`, s |
@@ -37,7 +37,11 @@ Each row is one run, and **every one ended unaided with the right verdicts and k
 
 In `rolling-restart` no starved node was back within the 25 s that the scenario waits, so it took down a majority. That explains the silence, and the run should be repeated on free cores.
 
-**Not run since the port:** `half-killed`, `half-terminated`, `lives-20s-killed`, `lives-20s-long-scans-killed`, `lives-8s-killed`, `lives-8s-terminated`, `all-controls-killed`, `leader-mute`, `leader-deaf-to-workers`, `workers-deaf`, `worker-slow-network`, `worker-slow-cpu`, `worker-disk-full`, `worker-disk-slow`, `worker-flips-some-reads`, `leader-disk-slow`, `leader-disk-crawls`, `work-store-slow`, `scratch-loses-some`, `s3-errors`, `rolling-upgrade`.
+**`scratch-loses-some` failed the checker.** It ended unaided after 78 s with the right verdicts and keys, but `status` showed shard 1 as VOID for about a second after it had shown its verdict.
+Four lost objects had put other shards into a second round, which found a source row of shard 1 in another shard's folder. The leader then voids that shard on purpose, and decides it again.
+No wrong verdict was shown, but a reported one was taken back although no file had changed. Neither the product nor the checker was changed.
+
+**Not run to its end since the port:** `half-killed`, `half-terminated`, `lives-20s-killed`, `lives-20s-long-scans-killed`, `lives-8s-killed`, `lives-8s-terminated`, `all-controls-killed`, `leader-mute`, `leader-deaf-to-workers`, `workers-deaf`, `worker-slow-network`, `worker-slow-cpu`, `worker-disk-full`, `worker-disk-slow`, `worker-flips-some-reads`, `leader-disk-slow`, `leader-disk-crawls`, `work-store-slow`, `s3-errors`, `rolling-upgrade`.
 
 ## Workers that live 8 s
 
