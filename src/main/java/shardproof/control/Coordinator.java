@@ -52,7 +52,7 @@ import shardproof.workstore.EvidenceStore;
  * The leader, for one term of leadership: it answers requests, and drives the runs that the ledger holds. It keeps no
  * durable state: the next leader finds all that it needs in the ledger and the stores.
  */
-final class Coordinator implements Service {
+public final class Coordinator implements Service {
 
     private final Environment environment;
     private final Ledger ledger;
@@ -70,7 +70,7 @@ final class Coordinator implements Service {
     private volatile Views.Live live = Views.Live.NOTHING;
 
     /** Runs that an earlier leader left are carried on if {@code resume} is set, and else ended. */
-    Coordinator(Environment environment, Ledger ledger, Log log, boolean resume) {
+    public Coordinator(Environment environment, Ledger ledger, Log log, boolean resume) {
         this.environment = environment;
         this.ledger = ledger;
         this.log = log;
@@ -101,7 +101,7 @@ final class Coordinator implements Service {
     }
 
     /** To be called on the loop, {@link Environment#TICKS_PER_SECOND} times a second. */
-    void tick() {
+    public void tick() {
         scheduler.tick();
         alarms.tick();
         audits.tick();

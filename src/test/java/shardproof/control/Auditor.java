@@ -23,7 +23,7 @@ import shardproof.ledger.CustodyCommand;
 import shardproof.rules.custody.Act;
 
 /** Audits a site as the command does, under the job file that the site has now. */
-record Auditor(Site site) implements Api {
+public record Auditor(Site site) implements Api {
     private static final String WORDS = "seven tall ledgers";
     private static final PrintWriter NOWHERE = new PrintWriter(Writer.nullWriter());
 
@@ -33,49 +33,49 @@ record Auditor(Site site) implements Api {
     }
 
     /** Each is {@code shard verdict}, or {@code shard code} where there is one. */
-    static List<String> findings(JobStatus status) {
+    public static List<String> findings(JobStatus status) {
         return status.shards().stream()
                 .map(shard -> shard.shard() + " " + Objects.requireNonNullElse(shard.code(), shard.verdict()))
                 .toList();
     }
 
-    List<String> findings() throws InterruptedException {
+    public List<String> findings() throws InterruptedException {
         return findings(audit(null));
     }
 
-    JobStatus audit(@Nullable List<Integer> shards) throws InterruptedException {
+    public JobStatus audit(@Nullable List<Integer> shards) throws InterruptedException {
         return run(new Connection(this, () -> {}), shards, false);
     }
 
     /** {@code share} is null for a plain audit. */
-    JobStatus reread(@Nullable Double share) throws InterruptedException {
+    public JobStatus reread(@Nullable Double share) throws InterruptedException {
         var request = new Request.Audit(site.job(), jobFile().map(), null, false, Map.of(), null, share);
         var service = new Connection(this, () -> {});
         return AuditRun.start(service, request).await(service, NOWHERE).ended().status();
     }
 
-    Path bundle() throws IOException {
+    public Path bundle() throws IOException {
         Path file = site.path(UUID.randomUUID() + ".zip");
         Bundle.write(file, this, "notes", jobFile().map(), WORDS, _ -> {});
         return file;
     }
 
-    void restore(Path file) throws IOException {
+    public void restore(Path file) throws IOException {
         try (Bundle bundle = Bundle.open(file)) {
             var _ = bundle.restore(bundle.export(WORDS, null), this);
         }
     }
 
     /** What the audit of a bundle finds. */
-    List<String> findings(Path file) throws IOException, InterruptedException {
+    public List<String> findings(Path file) throws IOException, InterruptedException {
         try (Lent bundle = lend(file)) {
             return bundle.findings();
         }
     }
 
     /** A bundle that is open for several audits, since its passphrase is slow to test. */
-    record Lent(Auditor auditor, Bundle bundle, JobExport export) implements AutoCloseable {
-        List<String> findings() throws IOException, InterruptedException {
+    public record Lent(Auditor auditor, Bundle bundle, JobExport export) implements AutoCloseable {
+        public List<String> findings() throws IOException, InterruptedException {
             try (Connection service = auditor.emptyService()) {
                 bundle.lend(export, service);
                 return Auditor.findings(auditor.run(service, null, true));
@@ -88,13 +88,13 @@ record Auditor(Site site) implements Api {
         }
     }
 
-    Lent lend(Path file) throws IOException {
+    public Lent lend(Path file) throws IOException {
         Bundle bundle = Bundle.open(file);
         return new Lent(this, bundle, bundle.export(WORDS, null));
     }
 
     /** The same for an export that comes without manifests. */
-    List<String> findings(byte[] export) throws IOException, InterruptedException {
+    public List<String> findings(byte[] export) throws IOException, InterruptedException {
         try (Connection service = emptyService()) {
             service.call(new Request.Import(export, true));
             return findings(run(service, null, true));
@@ -102,7 +102,7 @@ record Auditor(Site site) implements Api {
     }
 
     /** Ends those obligations of a shard that the last look at the archive has left in this state. */
-    void end(Act.Type type, int shard, String state) throws IOException {
+    public void end(Act.Type type, int shard, String state) throws IOException {
         List<String> ids = site.status().shards().get(shard).obligations().stream()
                 .filter(owed -> owed.state().equals(state))
                 .map(ShardStatus.Owed::id)

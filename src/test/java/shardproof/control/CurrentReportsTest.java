@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.JobStatus;
 import shardproof.common.Code;
+import shardproof.control.custody.erase.OnErasures;
 import shardproof.reconcile.Verdict;
 
 /** What a report says stays true after acts and top-ups. */

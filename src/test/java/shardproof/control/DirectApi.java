@@ -9,7 +9,7 @@ import shardproof.api.UnavailableException;
 import shardproof.log.NotLeaderException;
 
 /** A line to a service in this process, on which a test may change requests. */
-record DirectApi(Service service, UnaryOperator<Request<?>> edit) implements Api {
+public record DirectApi(Service service, UnaryOperator<Request<?>> edit) implements Api {
     @Override
     public <R> R call(Request<R> request) {
         try {

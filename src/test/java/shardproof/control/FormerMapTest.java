@@ -20,7 +20,7 @@ class FormerMapTest extends OnSite {
     /** The command line releases only an archive on a disk. */
     @Override
     @BeforeEach
-    void open(@TempDir Path folder) throws IOException {
+    public void open(@TempDir Path folder) throws IOException {
         super.open(folder);
     }
 

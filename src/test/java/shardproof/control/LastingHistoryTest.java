@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import shardproof.api.Event;
+import shardproof.control.custody.export.OnRestores;
 
 /** Every act stays in the history, exactly once. */
 class LastingHistoryTest extends OnRestores {

@@ -9,21 +9,21 @@ import shardproof.log.local.LocalLog;
 import shardproof.store.Store;
 
 /** A control service on a site's own log, for tests that bring their workers. */
-final class LoneLeader implements AutoCloseable {
-    final ControlService control;
+public final class LoneLeader implements AutoCloseable {
+    public final ControlService control;
 
     private final LocalLog log;
 
-    LoneLeader(Site site) throws IOException {
+    public LoneLeader(Site site) throws IOException {
         this(site, site.store, site.path("work") + "/");
     }
 
-    LoneLeader(Site site, Store store, String work) throws IOException {
+    public LoneLeader(Site site, Store store, String work) throws IOException {
         this(site, store, work, UnaryOperator.identity());
     }
 
     /** The leader sees its log through {@code view}. */
-    LoneLeader(Site site, Store store, String work, UnaryOperator<Log> view) throws IOException {
+    public LoneLeader(Site site, Store store, String work, UnaryOperator<Log> view) throws IOException {
         Ledger ledger = new Ledger();
         log = LocalLog.open(site.path("ledger"), ledger);
         control = ControlService.start(ledger, view.apply(log), store, work, Duration.ZERO);

@@ -19,18 +19,18 @@ import shardproof.row.ColumnType;
 import shardproof.workstore.MemoryStore;
 
 /** A job of one shard in a store in memory. Its paths are the same on any machine, so a saved state goes on where it stopped. */
-final class MemorySite implements AutoCloseable {
+public final class MemorySite implements AutoCloseable {
     private static final String INPUT = "s3://example/";
 
-    final MemoryStore store = new MemoryStore();
-    final LocalService service;
+    public final MemoryStore store = new MemoryStore();
+    public final LocalService service;
     private final Path state;
     private String name = "notes";
     private String source = "source";
     private String archive = "archive";
 
     /** Opens what {@link #save} has written, if there is any. */
-    MemorySite(Path state, @Nullable Path saved) throws IOException {
+    public MemorySite(Path state, @Nullable Path saved) throws IOException {
         this.state = Files.createDirectories(state).toRealPath();
         for (Path file : saved == null ? List.<Path>of() : filesBelow(saved)) {
             String name = saved.relativize(file).toString();
@@ -45,7 +45,7 @@ final class MemorySite implements AutoCloseable {
         service = LocalService.open(state, store, 2);
     }
 
-    Job job() {
+    public Job job() {
         return new Job(
                 name,
                 List.of(
@@ -62,7 +62,7 @@ final class MemorySite implements AutoCloseable {
     }
 
     /** Gives each tenant its three rows. */
-    void put(String folder, int... tenants) {
+    public void put(String folder, int... tenants) {
         for (int tenant : tenants) {
             store.objects.put(
                     INPUT + folder + "/" + tenant + "-first.parquet",
@@ -70,7 +70,7 @@ final class MemorySite implements AutoCloseable {
         }
     }
 
-    void putLate(int tenant) {
+    public void putLate(int tenant) {
         for (String folder : List.of("source", archive)) {
             store.objects.put(
                     INPUT + folder + "/" + tenant + "-late.parquet",
@@ -79,7 +79,7 @@ final class MemorySite implements AutoCloseable {
     }
 
     /** Gives the archive one file, with the first rows of some tenants and the late rows of others. */
-    void compact(List<Integer> first, List<Integer> late) {
+    public void compact(List<Integer> first, List<Integer> late) {
         delete(archive + "/");
         List<Row> rows = Stream.concat(
                         first.stream().map(Row::all), late.stream().map(tenant -> Row.range(tenant, 7, 7)))
@@ -88,38 +88,38 @@ final class MemorySite implements AutoCloseable {
         store.objects.put(INPUT + archive + "/all.parquet", Row.file(rows).bytes());
     }
 
-    void delete(String prefix) {
+    public void delete(String prefix) {
         store.objects.keySet().removeIf(path -> path.startsWith(INPUT + prefix));
     }
 
-    void moveTo(String folder) {
+    public void moveTo(String folder) {
         archive = folder;
     }
 
-    void becomeOtherJob() {
+    public void becomeOtherJob() {
         name = "other";
         source = "other/source";
         archive = "other/archive";
     }
 
-    void wipeWorkStore() {
+    public void wipeWorkStore() {
         store.objects.keySet().removeIf(path -> !path.startsWith(INPUT));
     }
 
-    JobStatus verify() {
+    public JobStatus verify() {
         return ended(
                 job(),
                 service.call(new Request.Verify(job(), null, List.of(0), false, false))
                         .run());
     }
 
-    Reply.Checked gate(boolean release, @Nullable String waiver) {
+    public Reply.Checked gate(boolean release, @Nullable String waiver) {
         verify();
         return service.call(
                 new Request.Check(job(), List.of(new Request.Claim(0, null, null)), release).withWaiver(waiver));
     }
 
-    JobStatus audit() {
+    public JobStatus audit() {
         Reply.Auditing audit = service.call(new Request.Audit(job(), null, null, false));
         return ended(audit.job(), audit.run());
     }
@@ -131,31 +131,31 @@ final class MemorySite implements AutoCloseable {
     }
 
     /** Returns the act's id. */
-    String erase(int tenant) {
+    public String erase(int tenant) {
         var rows = new Selection(List.of("workspace"), List.of(List.of(Integer.toString(tenant))), null, List.of());
         return service.call(new Request.Erase(job(), "request " + tenant, rows, false, List.of(), false, Map.of()))
                 .act()
                 .id();
     }
 
-    void accept() {
+    public void accept() {
         service.call(new Request.Erase(job(), "as it is", null, true, List.of(0), false, Map.of()));
     }
 
-    void withdraw(String id) {
+    public void withdraw(String id) {
         service.call(new Request.Withdraw(null, List.of(), List.of(id), "a mistake", false));
     }
 
-    byte[] export() {
+    public byte[] export() {
         return service.call(new Request.Export("notes")).bytes();
     }
 
-    void restore(byte[] export) {
+    public void restore(byte[] export) {
         service.call(new Request.Import(export));
     }
 
     /** Saves the ledger, the store and an export. Without its marks, the ledger does not count as a backup. */
-    void save(Path folder) throws IOException {
+    public void save(Path folder) throws IOException {
         for (Path file : filesBelow(state.resolve("ledger"))) {
             if (!Set.of("mark", "branch", "witnesses", "lock")
                     .contains(file.getFileName().toString())) {

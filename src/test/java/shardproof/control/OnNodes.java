@@ -26,43 +26,43 @@ import shardproof.worker.Worker;
 import shardproof.workstore.MemoryStore;
 
 /** A leader, a client and workers as if on different machines: each has a store of its own. The leader's is the site's. */
-abstract class OnNodes extends OnSite {
-    static final Place REAL = new Place("/data (nfs filer:/history)");
-    static final Place COPY = new Place("/data (nfs standby:/history)");
+public abstract class OnNodes extends OnSite {
+    public static final Place REAL = new Place("/data (nfs filer:/history)");
+    public static final Place COPY = new Place("/data (nfs standby:/history)");
 
     /** The site's archive holds byte copies, which on a file server need the operator's word. */
-    static final String JOB = Site.JOB.replace("archive:\n", "archive:\n  assume: [separate-copy]\n");
+    public static final String JOB = Site.JOB.replace("archive:\n", "archive:\n  assume: [separate-copy]\n");
 
     /** The same for a test whose gate has only one worker. */
-    static final String ONE_STORE_JOB = JOB.replace("[separate-copy]", "[separate-copy, one-store]")
+    public static final String ONE_STORE_JOB = JOB.replace("[separate-copy]", "[separate-copy, one-store]")
             .replace("source:\n", "source:\n  assume: [one-store]\n");
 
-    static final String LATE = "source/shard=1/z-late";
+    public static final String LATE = "source/shard=1/z-late";
 
-    static final WatchedStore.Step DENY = () -> {
+    public static final WatchedStore.Step DENY = () -> {
         throw new IOException("permission denied", new AccessDeniedException(null));
     };
-    static final WatchedStore.Step REFUSE_CONNECTION = () -> {
+    public static final WatchedStore.Step REFUSE_CONNECTION = () -> {
         throw new IOException("Connection refused");
     };
 
-    final WatchedStore sound = at(REAL);
-    final WatchedStore odd = at(REAL);
+    public final WatchedStore sound = at(REAL);
+    public final WatchedStore odd = at(REAL);
 
     /** The workers that have run any other task than the question where they are. */
-    final Set<String> worked = ConcurrentHashMap.newKeySet();
+    public final Set<String> worked = ConcurrentHashMap.newKeySet();
 
-    volatile BiConsumer<String, Task<?>> beforeTask = (_, _) -> {};
+    public volatile BiConsumer<String, Task<?>> beforeTask = (_, _) -> {};
 
-    volatile Worker.Runner work = TaskRunner::run;
+    public volatile Worker.Runner work = TaskRunner::run;
 
-    volatile Consumer<Request<?>> beforeWorkersRequest = _ -> {};
+    public volatile Consumer<Request<?>> beforeWorkersRequest = _ -> {};
 
     /** A question whose answer nobody takes. */
-    volatile @Nullable Task<?> askedBeforeEachTask;
+    public volatile @Nullable Task<?> askedBeforeEachTask;
 
     /** The client abstains unless it is given a store. */
-    volatile @Nullable Store client;
+    public volatile @Nullable Store client;
 
     private final List<Worker> workers = new ArrayList<>();
     private LoneLeader leader;
@@ -81,19 +81,19 @@ abstract class OnNodes extends OnSite {
         leader.close();
     }
 
-    static WatchedStore at(Place place) {
+    public static WatchedStore at(Place place) {
         WatchedStore store = new WatchedStore();
         store.place = place;
         return store;
     }
 
-    void restart() throws IOException {
+    public void restart() throws IOException {
         stop();
         lead(new LoneLeader(site));
     }
 
     /** Moves the input to a bucket, and returns the leader's way there. */
-    WatchedStore moveToBucket(MemoryStore objects, Place place) throws IOException {
+    public WatchedStore moveToBucket(MemoryStore objects, Place place) throws IOException {
         for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
             byte[] content = Row.file(Row.all(workspace)).bytes();
             objects.objects.put("s3://input/" + Site.source(workspace), content);
@@ -110,17 +110,17 @@ abstract class OnNodes extends OnSite {
         return own;
     }
 
-    static WatchedStore through(MemoryStore objects, Place place) {
+    public static WatchedStore through(MemoryStore objects, Place place) {
         WatchedStore store = new WatchedStore(objects);
         store.place = place;
         return store;
     }
 
-    void join(String name, WatchedStore store) {
+    public void join(String name, WatchedStore store) {
         join(name, store, name);
     }
 
-    void join(String name, WatchedStore store, String folder) {
+    public void join(String name, WatchedStore store, String folder) {
         Worker.Runner runner = (given, context, beforeFile) -> {
             beforeTask.accept(name, given.task());
             if (!(given.task() instanceof ListingTask.Locate)) {
@@ -142,25 +142,25 @@ abstract class OnNodes extends OnSite {
                 () -> workerStates().stream().anyMatch(worker -> worker.name().equals(name)));
     }
 
-    void joinMany(String prefix, int count, WatchedStore store) {
+    public void joinMany(String prefix, int count, WatchedStore store) {
         for (int worker = 0; worker < count; worker++) {
             join(prefix + worker, store);
         }
     }
 
-    void dismissWorkers() {
+    public void dismissWorkers() {
         workers.forEach(Worker::close);
         workers.clear();
     }
 
-    List<String> setAside() {
+    public List<String> setAside() {
         return workerStates().stream()
                 .filter(worker -> worker.setAside() != null)
                 .map(Reply.WorkerStatus::name)
                 .toList();
     }
 
-    List<Reply.WorkerStatus> workerStates() {
+    public List<Reply.WorkerStatus> workerStates() {
         return api.call(new Request.Overview()).workers();
     }
 

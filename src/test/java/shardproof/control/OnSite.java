@@ -9,11 +9,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Gives each test a {@link Site} of its own. The time limit only turns a hang into a failure. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-abstract class OnSite {
-    Site site;
+public abstract class OnSite {
+    public Site site;
 
     @BeforeEach
-    void open(@TempDir(factory = SiteFolders.class) Path folder) throws IOException {
+    public void open(@TempDir(factory = SiteFolders.class) Path folder) throws IOException {
         site = new Site(folder);
     }
 

@@ -8,33 +8,33 @@ import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
 
 /** A row of the table that a {@link Site} verifies. Its key is the workspace and the id. */
-record Row(
+public record Row(
         long workspace,
         long id,
         @Nullable String title,
         @Nullable String body) {
-    static Row of(long workspace, long id) {
+    public static Row of(long workspace, long id) {
         return new Row(workspace, id, "title " + id, "body " + workspace + "/" + id);
     }
 
     /** The three rows with which a workspace starts. */
-    static List<Row> all(long workspace) {
+    public static List<Row> all(long workspace) {
         return range(workspace, 1, 3);
     }
 
-    static List<Row> range(long workspace, int firstId, int lastId) {
+    public static List<Row> range(long workspace, int firstId, int lastId) {
         return IntStream.rangeClosed(firstId, lastId)
                 .mapToObj(id -> of(workspace, id))
                 .toList();
     }
 
     /** The same with another body of the same length in row 2, which leaves a file's size as it is. */
-    static List<Row> altered(long workspace) {
+    public static List<Row> altered(long workspace) {
         Row second = of(workspace, 2);
         return List.of(of(workspace, 1), second.withBody(second.body().replace('b', 'B')), of(workspace, 3));
     }
 
-    static TestFile file(List<Row> rows) {
+    public static TestFile file(List<Row> rows) {
         return new TestFile(
                         TestColumn.longs("workspace", values(rows, Row::workspace)),
                         TestColumn.longs("id", values(rows, Row::id)),
@@ -44,7 +44,7 @@ record Row(
                 .editHeaders(header -> header.unsetCrc());
     }
 
-    Row withBody(@Nullable String other) {
+    public Row withBody(@Nullable String other) {
         return new Row(workspace, id, title, other);
     }
 

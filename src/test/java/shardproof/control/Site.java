@@ -40,8 +40,8 @@ import shardproof.rules.ShardState;
  * A small table in a folder, and a service that verifies it. It starts sound: three shards, each with one source file
  * for each of two workspaces, and an archive with one file a workspace.
  */
-final class Site implements AutoCloseable {
-    static final String JOB = """
+public final class Site implements AutoCloseable {
+    public static final String JOB = """
             name: notes
             columns: {workspace: int, id: int, title: string, body: string}
             key: [workspace, id]
@@ -51,19 +51,19 @@ final class Site implements AutoCloseable {
             source:
               path: source/shard={shard}/
             """;
-    static final int SHARDS = 3;
-    static final int WORKSPACES = 6;
+    public static final int SHARDS = 3;
+    public static final int WORKSPACES = 6;
 
     private static final int SLOTS = 3;
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
-    final WatchedStore store = new WatchedStore();
+    public final WatchedStore store = new WatchedStore();
 
     private final Path root;
     private @Nullable LocalService service;
     private @Nullable Api standIn;
 
-    Site(Path folder) throws IOException {
+    public Site(Path folder) throws IOException {
         root = folder.toRealPath();
         write("job.yaml", JOB);
         for (int workspace = 0; workspace < WORKSPACES; workspace++) {
@@ -71,20 +71,20 @@ final class Site implements AutoCloseable {
         }
     }
 
-    static String source(int workspace) {
+    public static String source(int workspace) {
         return "source/shard=" + workspace % SHARDS + "/part-" + workspace + ".parquet";
     }
 
-    static String archive(int workspace) {
+    public static String archive(int workspace) {
         return "archive/workspace=" + workspace + "/part.parquet";
     }
 
-    static List<Verdict> verdicts(JobStatus status) {
+    public static List<Verdict> verdicts(JobStatus status) {
         return status.shards().stream().map(ShardStatus::verdict).toList();
     }
 
     /** Each is {@code kind workspace/id}. */
-    static List<String> offenders(JobStatus status, int shard) {
+    public static List<String> offenders(JobStatus status, int shard) {
         assertThat(status.shards().get(shard).offenders())
                 .as("offenders of %s", status.shards().get(shard))
                 .isNotNull();
@@ -97,16 +97,16 @@ final class Site implements AutoCloseable {
                 .toList();
     }
 
-    static String reason(JobStatus status, int shard) {
+    public static String reason(JobStatus status, int shard) {
         return status.shards().get(shard).reason();
     }
 
-    static @Nullable Code code(JobStatus status, int shard) {
+    public static @Nullable Code code(JobStatus status, int shard) {
         return status.shards().get(shard).code();
     }
 
     /** {@code named} are the paths, numbers and the like that the reason must give. */
-    static void assertRefused(Reply.Outcome outcome, Code code, String... named) {
+    public static void assertRefused(Reply.Outcome outcome, Code code, String... named) {
         assertThat(outcome.code()).as("the code of %s", outcome).isEqualTo(code);
         assertThat(outcome.refusal()).isNotBlank();
         for (String each : named) {
@@ -115,13 +115,13 @@ final class Site implements AutoCloseable {
     }
 
     /** {@code name} is that of the file or folder at fault, and begins with its side. */
-    void assertRefusedFor(JobStatus status, int shard, Code code, String name) {
+    public void assertRefusedFor(JobStatus status, int shard, Code code, String name) {
         assertThat(status.shards().get(shard))
                 .extracting(ShardStatus::verdict, ShardStatus::code, ShardStatus::side, ShardStatus::path)
                 .containsExactly(Verdict.REFUSED, code, name.substring(0, name.indexOf('/')), root + "/" + name);
     }
 
-    static void await(BooleanSupplier condition) {
+    public static void await(BooleanSupplier condition) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         while (!condition.getAsBoolean()) {
             assertThat(System.nanoTime() - deadline).as("the wait never ended").isNegative();
@@ -129,51 +129,51 @@ final class Site implements AutoCloseable {
         }
     }
 
-    Path path(String name) {
+    public Path path(String name) {
         return root.resolve(name);
     }
 
-    void writeBoth(int workspace, List<Row> rows) throws IOException {
+    public void writeBoth(int workspace, List<Row> rows) throws IOException {
         write(source(workspace), rows);
         write(archive(workspace), rows);
     }
 
-    void write(String name, List<Row> rows) throws IOException {
+    public void write(String name, List<Row> rows) throws IOException {
         write(name, Row.file(rows).bytes());
     }
 
-    void write(String name, String text) throws IOException {
+    public void write(String name, String text) throws IOException {
         MoreFiles.createParentDirectories(path(name));
         Files.writeString(path(name), text);
     }
 
-    void write(String name, byte[] content) throws IOException {
+    public void write(String name, byte[] content) throws IOException {
         MoreFiles.createParentDirectories(path(name));
         Files.write(path(name), content);
     }
 
-    void move(String from, String to) throws IOException {
+    public void move(String from, String to) throws IOException {
         MoreFiles.createParentDirectories(path(to));
         Files.move(path(from), path(to));
     }
 
-    void delete(String name) throws IOException {
+    public void delete(String name) throws IOException {
         MoreFiles.deleteRecursively(path(name), RecursiveDeleteOption.ALLOW_INSECURE);
     }
 
-    void rot(String name, byte[] content) throws IOException {
+    public void rot(String name, byte[] content) throws IOException {
         assertThat(content).hasSize((int) Files.size(path(name)));
         store.rot(path(name).toString(), content);
     }
 
-    List<Path> filesBelow(String name) throws IOException {
+    public List<Path> filesBelow(String name) throws IOException {
         try (Stream<Path> all = Files.walk(path(name))) {
             return all.filter(Files::isRegularFile).sorted().toList();
         }
     }
 
     /** Those in the evidence. */
-    List<Path> tallies() throws IOException {
+    public List<Path> tallies() throws IOException {
         List<Path> tallies = new ArrayList<>();
         for (Path file : filesBelow("state/work/evidence")) {
             if (Files.readString(file, StandardCharsets.ISO_8859_1).startsWith("shardproof-tally")) {
@@ -183,29 +183,29 @@ final class Site implements AutoCloseable {
         return tallies;
     }
 
-    void loseTallies() throws IOException {
+    public void loseTallies() throws IOException {
         for (Path tally : tallies()) {
             Files.delete(tally);
         }
     }
 
     /** The input files that were read since the last call, once for each read. */
-    List<String> takeReads() {
+    public List<String> takeReads() {
         return store.takeReads().stream()
                 .map(path -> root.relativize(Path.of(path)).toString())
                 .toList();
     }
 
-    Job job() {
+    public Job job() {
         return jobFile().job();
     }
 
     /** Sends requests to another service than the site's own. */
-    void use(Api other) {
+    public void use(Api other) {
         standIn = other;
     }
 
-    <R> R call(Request<R> request) {
+    public <R> R call(Request<R> request) {
         R reply = (standIn != null ? standIn : service()).call(request);
         switch (reply) {
             case JobStatus status ->
@@ -218,82 +218,82 @@ final class Site implements AutoCloseable {
         return reply;
     }
 
-    JobStatus verify() {
+    public JobStatus verify() {
         return finish(start(false, false));
     }
 
-    JobStatus audit() {
+    public JobStatus audit() {
         return finish(start(true, false));
     }
 
-    JobStatus verifyAndRelease() {
+    public JobStatus verifyAndRelease() {
         return finish(start(false, true));
     }
 
-    JobStatus verify(Integer... shards) {
+    public JobStatus verify(Integer... shards) {
         return finish(start(List.of(shards), false, false));
     }
 
-    long start(boolean afresh, boolean release) {
+    public long start(boolean afresh, boolean release) {
         return start(IntStream.range(0, job().shardCount()).boxed().toList(), afresh, release);
     }
 
-    long start(List<Integer> shards, boolean afresh, boolean release) {
+    public long start(List<Integer> shards, boolean afresh, boolean release) {
         JobFile file = jobFile();
         return call(new Request.Verify(file.job(), file.map(), shards, afresh, release).withMoved(true))
                 .run();
     }
 
-    JobStatus finish(long run) {
+    public JobStatus finish(long run) {
         Request.Status progress = new Request.Status(job().name(), null, List.of(), false);
         await(() -> call(progress).finishedRun() >= run);
         return status();
     }
 
-    JobStatus status() {
+    public JobStatus status() {
         Job job = job();
         return call(new Request.Status(job.name(), job, null, true));
     }
 
-    long counter(String name) {
+    public long counter(String name) {
         Map<String, Long> counters = status().counters();
         return counters.getOrDefault(name, 0L);
     }
 
-    List<Event> history(int shard) {
+    public List<Event> history(int shard) {
         return call(new Request.History(job().name(), shard)).events();
     }
 
-    String certificate(int shard) {
+    public String certificate(int shard) {
         Reply.Outcome outcome = fetch(shard);
         assertThat(outcome.refusal()).isNull();
         return outcome.signed().certificate();
     }
 
     /** Asks as {@code certificate} does. */
-    Reply.Outcome fetch(int shard) {
+    public Reply.Outcome fetch(int shard) {
         return call(new Request.Check(job(), List.of(new Request.Claim(shard, null, null)), false, true))
                 .outcomes()
                 .getFirst();
     }
 
-    Reply.Outcome check(int shard, @Nullable String certificate) {
+    public Reply.Outcome check(int shard, @Nullable String certificate) {
         return claim(new Request.Claim(shard, certificate, null), false);
     }
 
-    Reply.Outcome release(int shard, @Nullable String certificate) {
+    public Reply.Outcome release(int shard, @Nullable String certificate) {
         return claim(new Request.Claim(shard, certificate, null), true);
     }
 
     /** Releases a shard, and returns the files that {@code release} would print. */
-    List<String> deletable(int shard) {
+    public List<String> deletable(int shard) {
         Reply.Outcome outcome = release(shard, null);
         assertThat(outcome.refusal()).isNull();
         return files(outcome.deletable().stream().flatMap(page -> FileEntry.parsePage(node(page)).stream()));
     }
 
     /** The archive files that a shard's manifest names. */
-    List<String> archiveFiles(int shard) throws IOException {
+    public List<String> archiveFiles(int shard) throws IOException {
         List<FileEntry> entries = new ArrayList<>();
         new Manifest(status().shards().get(shard).manifest(), this::node).forEachArchiveFile(entries::add);
         return files(entries.stream());
@@ -310,23 +310,23 @@ final class Site implements AutoCloseable {
     }
 
     /** Edits the job file, and verifies. */
-    JobStatus verifyAs(String job) throws IOException {
+    public JobStatus verifyAs(String job) throws IOException {
         write("job.yaml", job);
         return verify();
     }
 
-    ShardState shardState(int shard) throws IOException {
+    public ShardState shardState(int shard) throws IOException {
         Ledger ledger = new Ledger();
         LocalLog.read(path("state/ledger"), ledger);
         return ledger.state(job().name()).shard(shard);
     }
 
     /** Commits a command that no request gives. */
-    void append(Command command) throws IOException {
+    public void append(Command command) throws IOException {
         append(command, StoredFormatsTest.NEWEST);
     }
 
-    void append(Command command, int format) throws IOException {
+    public void append(Command command, int format) throws IOException {
         String entry = new String(Ledger.encode(command), StandardCharsets.UTF_8)
                 .replaceFirst("[0-9]+", Integer.toString(format));
         close();
@@ -336,7 +336,7 @@ final class Site implements AutoCloseable {
         }
     }
 
-    Reply.Outcome claim(Request.Claim claim, boolean release) {
+    public Reply.Outcome claim(Request.Claim claim, boolean release) {
         return call(new Request.Check(job(), List.of(claim), release))
                 .outcomes()
                 .getFirst();
@@ -351,7 +351,7 @@ final class Site implements AutoCloseable {
         }
     }
 
-    JobFile jobFile() {
+    public JobFile jobFile() {
         return JobFile.load(path("job.yaml"));
     }
 

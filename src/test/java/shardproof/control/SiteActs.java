@@ -8,23 +8,23 @@ import shardproof.api.Request;
 import shardproof.certificate.ActRecord;
 
 /** An operator's acts on a {@link Site}, each of which must be recorded. */
-final class SiteActs {
+public final class SiteActs {
     private SiteActs() {}
 
-    static void withdraw(Site site, String job, Integer... shards) {
+    public static void withdraw(Site site, String job, Integer... shards) {
         assertThat(site.call(new Request.Withdraw(job, List.of(shards), List.of(), "nothing was deleted", false))
                         .refusal())
                 .isNull();
     }
 
-    static void retire(Site site, String job, Integer... shards) {
+    public static void retire(Site site, String job, Integer... shards) {
         assertThat(site.call(new Request.Retire(job, List.of(shards), List.of(), "expired", false))
                         .refusal())
                 .isNull();
     }
 
     /** Fetches a shard's certificate with {@code --waive}, and returns that act. */
-    static ActRecord waive(Site site, int shard) {
+    public static ActRecord waive(Site site, int shard) {
         Reply.Checked checked =
                 site.call(new Request.Check(site.job(), List.of(new Request.Claim(shard, null, null)), false, true)
                         .withWaiver("another table"));

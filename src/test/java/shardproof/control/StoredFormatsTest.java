@@ -62,8 +62,8 @@ import tools.jackson.databind.JsonNode;
  */
 @ParameterizedClass
 @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, StoredFormatsTest.NEWEST})
-class StoredFormatsTest {
-    static final int NEWEST = 12;
+public class StoredFormatsTest {
+    public static final int NEWEST = 12;
 
     private static final String DOUBT = "a file did not answer";
     private static final String INPUT = "s3://example/";

@@ -25,9 +25,9 @@ import shardproof.store.StoredFile;
 import shardproof.store.Stores;
 
 /** The local store, with a record of the input that was read, and with steps that a test slips in between. */
-final class WatchedStore implements Store {
+public final class WatchedStore implements Store {
     /** The files whose reads are said to have matched a checksum of the store's. */
-    volatile Predicate<String> keepsChecksum = _ -> false;
+    public volatile Predicate<String> keepsChecksum = _ -> false;
 
     private final Store store;
     private final Queue<String> reads = new ConcurrentLinkedQueue<>();
@@ -37,40 +37,40 @@ final class WatchedStore implements Store {
     private final Map<String, byte[]> rotten = new ConcurrentHashMap<>();
 
     /** For a folder, the one of which it is a mount. */
-    final Map<String, String> mounts = new ConcurrentHashMap<>();
+    public final Map<String, String> mounts = new ConcurrentHashMap<>();
 
     /** The files that this machine does not see, as if their volume were not mounted. */
-    volatile Predicate<String> hides = _ -> false;
+    public volatile Predicate<String> hides = _ -> false;
 
-    final Map<String, Instant> expiries = new ConcurrentHashMap<>();
-    final Set<String> synced = ConcurrentHashMap.newKeySet();
-    volatile @Nullable String fuseMount;
+    public final Map<String, Instant> expiries = new ConcurrentHashMap<>();
+    public final Set<String> synced = ConcurrentHashMap.newKeySet();
+    public volatile @Nullable String fuseMount;
 
     /** The folders that are said to lie in memory. */
-    final Set<String> inMemory = ConcurrentHashMap.newKeySet();
+    public final Set<String> inMemory = ConcurrentHashMap.newKeySet();
 
     /** Takes the place of the one that the store derives. */
-    volatile @Nullable Place place;
+    public volatile @Nullable Place place;
 
     /** The same for single folders. */
-    final Map<String, Place> places = new ConcurrentHashMap<>();
+    public final Map<String, Place> places = new ConcurrentHashMap<>();
 
-    volatile boolean deletesNothing;
+    public volatile boolean deletesNothing;
 
-    volatile Replication replication = Replication.SPARES;
+    public volatile Replication replication = Replication.SPARES;
 
     /** As if this machine had neither the folders nor keys. */
-    volatile boolean abstains;
+    public volatile boolean abstains;
 
-    WatchedStore() {
+    public WatchedStore() {
         this(Stores.open(Map.of()));
     }
 
-    WatchedStore(Store store) {
+    public WatchedStore(Store store) {
         this.store = store;
     }
 
-    enum Moment {
+    public enum Moment {
         BEFORE_PLACE,
         BEFORE_LISTING,
         AFTER_LISTING,
@@ -84,38 +84,38 @@ final class WatchedStore implements Store {
         BEFORE_DELETE
     }
 
-    interface Step {
+    public interface Step {
         void run() throws IOException;
     }
 
     private record Hook(Moment moment, String pathPart, AtomicInteger countdown, boolean repeats, Step step) {}
 
     /** Takes the step the {@code nth} time from now, counted from 1, that a path with {@code pathPart} gets there. A read that only confirms another does not count. */
-    void once(Moment moment, String pathPart, int nth, Step step) {
+    public void once(Moment moment, String pathPart, int nth, Step step) {
         hooks.add(new Hook(moment, pathPart, new AtomicInteger(nth), false, step));
     }
 
-    void always(Moment moment, String pathPart, Step step) {
+    public void always(Moment moment, String pathPart, Step step) {
         hooks.add(new Hook(moment, pathPart, new AtomicInteger(1), true, step));
     }
 
     /** Gives other bytes of the same length for a file from now on, while its version stays the same. */
-    void rot(String path, byte[] content) {
+    public void rot(String path, byte[] content) {
         rotten.put(path, content);
     }
 
-    void behave() {
+    public void behave() {
         hooks.clear();
         rotten.clear();
     }
 
     /** The input files that were read only to confirm the read before, once for each time. */
-    List<String> confirmations() {
+    public List<String> confirmations() {
         return List.copyOf(confirmations);
     }
 
     /** The input files that were read since the last call, without the {@link #confirmations}. */
-    List<String> takeReads() {
+    public List<String> takeReads() {
         List<String> taken = new ArrayList<>(reads);
         reads.clear();
         return taken;

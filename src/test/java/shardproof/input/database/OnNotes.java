@@ -18,7 +18,7 @@ import shardproof.certificate.Envelope;
 import shardproof.certificate.Receipt;
 import shardproof.cli.Result;
 import shardproof.control.LocalService;
-import shardproof.control.UnlistedAdvice;
+import shardproof.control.custody.erase.UnlistedAdvice;
 import shardproof.input.database.DatabaseServer.Product;
 import shardproof.job.JobFile;
 import shardproof.oracle.DuckDb;

@@ -1,0 +1,47 @@
+package shardproof.control.custody.erase;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import shardproof.control.MemorySite;
+
+/**
+ * How {@code erasures-of-0.8.0.zip} came to be. Copy this class and {@link MemorySite} into a checkout of 0.8.0, run it with two empty
+ * folders, and pack the first.
+ */
+record FormerErasures(Path saved, Path scratch) {
+    static void main(String[] folders) throws IOException {
+        var stories = new FormerErasures(Path.of(folders[0]), Path.of(folders[1]));
+        stories.tell("half-done", true, site -> {
+            site.erase(5);
+            site.delete("archive/5-first");
+        });
+        stories.tell("repeated", true, site -> {
+            site.erase(5);
+            site.wipeWorkStore();
+            site.erase(5);
+        });
+        for (boolean release : List.of(true, false)) {
+            stories.tell(release ? "closed" : "closed-unreleased", release, site -> {
+                site.erase(5);
+                site.delete("archive/5-");
+                site.audit();
+            });
+        }
+    }
+
+    private void tell(String name, boolean release, Consumer<MemorySite> story) throws IOException {
+        try (var site = new MemorySite(scratch.resolve(name), null)) {
+            for (String side : List.of("source", "archive")) {
+                site.put(side, 1, 2, 5);
+            }
+            site.putLate(5);
+            site.gate(release, null);
+            site.delete("source");
+            site.audit();
+            story.accept(site);
+            site.save(saved.resolve(name));
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package shardproof.control.custody.release;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.Event;
+import shardproof.api.JobStatus;
+import shardproof.api.Request;
+import shardproof.common.BadInputException;
+import shardproof.common.Json;
+import shardproof.control.OnNodes;
+import shardproof.control.Row;
+import shardproof.control.Site;
+import shardproof.control.custody.export.OnRestores;
+import shardproof.reconcile.Verdict;
+import shardproof.store.Place;
+
+/** A job that owes rows gets another archive only on purpose, or once the former one is empty. */
+class ArchiveMoveTest extends OnRestores {
+    private static final Place FILER = new Place("/data (nfs filer:/history)");
+    private static final Place MIRROR = new Place("/data (nfs mirror:/history)");
+    private static final String RESPELT = OnNodes.JOB.replace("archive/workspace=", "archive/{*}=");
+
+    @Test
+    void aBackupDoesNotBecomeTheArchiveByItself() throws Exception {
+        site.verifyAndRelease();
+        writeBackup();
+
+        assertThatThrownBy(() -> verifyIn("backup", false))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining("--moved");
+
+        site.write("job.yaml", Site.JOB);
+        assertThat(Site.verdicts(site.status())).containsOnly(Verdict.VERIFIED);
+        assertThat(history()).doesNotContain("MOVED");
+    }
+
+    @Test
+    void norByWayOfAnEmptyFolder() throws Exception {
+        site.verifyAndRelease();
+        writeBackup();
+        verifyIn("mistyped", true);
+
+        assertThatThrownBy(() -> verifyIn("backup", false)).isInstanceOf(BadInputException.class);
+        assertThat(Site.verdicts(verifyIn("archive", false))).containsOnly(Verdict.VERIFIED);
+    }
+
+    @Test
+    void itDoesOnRequest() throws Exception {
+        site.verifyAndRelease();
+        writeBackup();
+
+        assertThat(Site.verdicts(verifyIn("backup", true))).containsOnly(Verdict.VERIFIED);
+        assertThat(events())
+                .filteredOn(event -> event.what().equals("MOVED"))
+                .map(Event::cause)
+                .containsExactly("from " + site.path("archive") + "/ to " + site.path("backup") + "/");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"elsewhere", "archive/within"})
+    void anArchiveThatHasLeftNothingBehindIsFollowed(String folder) throws Exception {
+        site.verifyAndRelease();
+        site.move("archive", "between");
+        site.move("between", folder);
+
+        assertThat(Site.verdicts(verifyIn(folder, false))).containsOnly(Verdict.VERIFIED);
+    }
+
+    @Test
+    void soIsThatOfAJobWhichOwesNothing() throws Exception {
+        site.verify();
+        writeBackup();
+
+        assertThat(Site.verdicts(verifyIn("backup", false))).containsOnly(Verdict.VERIFIED);
+        assertThat(history()).doesNotContain("MOVED");
+    }
+
+    @Test
+    void aHomeThatIsNotMountedIsNotTakenForEmpty() throws Exception {
+        releaseOnTheFiler();
+        writeBackup();
+        site.move("archive", "unmounted");
+        showArchiveAt(new Place("/ (ext4) on here"));
+
+        assertThatThrownBy(() -> verifyIn("backup", false)).hasMessageContainingAll(FILER.name(), "--moved");
+    }
+
+    /** Each edit drops the pin, or replaces it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theSamePathInAnotherStoreIsACopyToo(boolean named) throws Exception {
+        releaseOnTheFiler();
+        showArchiveAt(MIRROR);
+        String edited = named ? withArchiveAt(MIRROR) : RESPELT;
+
+        assertThatThrownBy(() -> submit(edited, false)).hasMessageContainingAll(FILER.name(), MIRROR.name(), "--moved");
+
+        assertThat(Site.verdicts(submit(edited, true))).containsOnly(Verdict.VERIFIED);
+        assertThat(Site.verdicts(submit(edited, false))).containsOnly(Verdict.VERIFIED);
+        assertThat(history().contains("MOVED")).isEqualTo(named);
+    }
+
+    @Test
+    void anotherPatternOrASecondNameOfTheStoreIsNoMove() throws Exception {
+        releaseOnTheFiler();
+
+        assertThat(Site.verdicts(submit(RESPELT, false))).containsOnly(Verdict.VERIFIED);
+        showArchiveAt(MIRROR);
+        assertThat(Site.verdicts(submit(withArchiveAt(MIRROR, FILER), false))).containsOnly(Verdict.VERIFIED);
+        assertThat(history()).doesNotContain("MOVED");
+    }
+
+    private void releaseOnTheFiler() throws IOException {
+        showArchiveAt(FILER);
+        site.write("job.yaml", OnNodes.JOB);
+        site.verifyAndRelease();
+    }
+
+    private void showArchiveAt(Place place) throws IOException {
+        site.close();
+        site.store.places.put(site.path("archive") + "/", place);
+    }
+
+    private static String withArchiveAt(Place... places) {
+        return OnNodes.JOB.replace("archive:", "archive:\n  at: " + Json.MAPPER.valueToTree(places));
+    }
+
+    private void writeBackup() throws IOException {
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            site.write(Site.archive(workspace).replace("archive/", "backup/"), Row.all(workspace));
+        }
+    }
+
+    private JobStatus verifyIn(String folder, boolean moved) throws IOException {
+        return submit(Site.JOB.replace("archive/", folder + "/"), moved);
+    }
+
+    private JobStatus submit(String job, boolean moved) throws IOException {
+        site.write("job.yaml", job);
+        var request =
+                new Request.Verify(site.job(), site.jobFile().map(), site.job().shards(), false, false);
+        return site.finish(site.call(request.withMoved(moved)).run());
+    }
+}

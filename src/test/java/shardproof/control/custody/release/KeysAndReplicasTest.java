@@ -1,0 +1,506 @@
+package shardproof.control.custody.release;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.LongStream;
+import javax.net.ServerSocketFactory;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.JobStatus;
+import shardproof.api.Request;
+import shardproof.cli.client.AuditRun;
+import shardproof.cli.client.Connection;
+import shardproof.common.Code;
+import shardproof.common.KnownBug;
+import shardproof.common.Refusal;
+import shardproof.control.Auditor;
+import shardproof.control.LocalService;
+import shardproof.format.TestColumn;
+import shardproof.format.TestFile;
+import shardproof.job.Job;
+import shardproof.job.JobFile;
+import shardproof.store.Stores;
+import shardproof.store.s3.AsAmazon;
+import shardproof.store.server.Bucket;
+import shardproof.store.server.LoopbackS3;
+import shardproof.store.server.LoopbackS3.Answer;
+import shardproof.store.server.ServedObject;
+
+/** What can take an archive away although every listing stays the same: its encryption key, and replication from its source. */
+class KeysAndReplicasTest {
+    private static final String KEY = "x-amz-server-side-encryption-aws-kms-key-id";
+    private static final int RARE = 1301;
+    private static final String MARKERS = "<DeleteMarkerReplication><Status>%s</Status></DeleteMarkerReplication>";
+    private static final Answer NO_RULES = Answer.error(404, "ReplicationConfigurationNotFoundError");
+
+    private final Map<String, Bucket> buckets = new ConcurrentHashMap<>();
+    private final Set<String> disabledKeys = ConcurrentHashMap.newKeySet();
+    private final List<LoopbackS3.Request> requests = new CopyOnWriteArrayList<>();
+    private volatile Answer rulesOfSource = NO_RULES;
+    private volatile boolean sourceRejectsKeys;
+    private volatile @Nullable Answer failureOfSource;
+
+    @TempDir
+    private Path folder;
+
+    private LoopbackS3 server;
+    private LocalService service;
+
+    @BeforeEach
+    void start() throws IOException {
+        server = new LoopbackS3(ServerSocketFactory.getDefault(), 1, this::answer);
+        service = LocalService.open(folder.resolve("state"), Stores.open(server.environment("http://127.0.0.1")), 2);
+    }
+
+    /** Only there does the question about expiry not ask about each file. */
+    private void onAmazon() throws IOException {
+        service.close();
+        service = LocalService.open(folder.resolve("amazon"), AsAmazon.open(server.environment("http://127.0.0.1")), 2);
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        service.close();
+        server.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"common", "rare"})
+    void eachKeyIsTriedOnceAndOneThatFailsStopsTheGate(String disabled) throws IOException {
+        for (int id = 0; id < 20; id++) {
+            put("src/export/" + id, row(id));
+            put("arc/rows/" + id, row(id).withHeader(KEY, id == 13 ? "rare" : "common"));
+        }
+        Job job = verify("notes", "src/export/", "arc/rows/");
+
+        disabledKeys.add(disabled);
+        Refusal refusal = requireNonNull(check(job));
+        assertThat(refusal.code()).isEqualTo(Code.FILE_UNREADABLE);
+        assertThat(refusal.reason()).contains("the key " + disabled);
+
+        disabledKeys.clear();
+        requests.clear();
+        assertThat(check(job)).isNull();
+        assertThat(requests)
+                .filteredOn(request ->
+                        request.method().equals("GET") && request.key().startsWith("rows/"))
+                .hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void onAmazonTheScanHasRecordedEvenARareKey(boolean live, boolean inherited) throws IOException {
+        onAmazon();
+        putMany("arc/rows/", "common");
+        Job job = verify("notes", "src/export/", "arc/rows/", ", live: " + live);
+        if (inherited) {
+            bucket("arc").objects().remove("rows/1007.parquet");
+            put("arc/rows/1007-again", row(1007).withHeader(KEY, "common"));
+            requests.clear();
+            verify("notes", "src/export/", "arc/rows/", ", live: " + live);
+            assertThat(requestsFor("GET", "rows/" + RARE)).isEmpty();
+        }
+
+        requests.clear();
+        assertThat(certify(job)).isNull();
+        assertThat(requestsFor("HEAD", "rows/")).hasSizeLessThan(10);
+        disabledKeys.add("rare");
+        assertThat(requireNonNull(certify(job)).reason()).contains("the key rare");
+        assertStoppedBy(job, "rare");
+    }
+
+    /** The second archive is not kept for good, so the first must still hold its rows: in the same files, or in new ones. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theKeysOfAnotherJobsHomeAreTriedToo(boolean rewritten) throws IOException {
+        onAmazon();
+        putMany("arc/rows/", "common");
+        assertThat(check(verify("owing", "src/export/", "arc/rows/"))).isNull();
+        if (rewritten) {
+            bucket("arc").objects().clear();
+            putMany("arc/rows/new-", "common");
+        }
+        put("other/dump/1", row(1));
+        put("lake/copy/1", row(1));
+        Job job = verify("notes", "other/dump/", "lake/copy/", ", keptUntil: 2999-01-01");
+
+        requests.clear();
+        assertThat(check(job)).isNull();
+        assertThat(requestsFor("HEAD", "rows/")).hasSizeBetween(1, 9);
+        disabledKeys.add("rare");
+        assertThat(requireNonNull(check(job)).reason()).contains(rewritten ? "owing" : "the key rare");
+    }
+
+    /** UpdateObjectEncryption leaves the ETag and the time as they were. */
+    @Test
+    void filesThatAreEncryptedAnewAreAllAskedAndNothingIsVoided() throws Exception {
+        onAmazon();
+        putMany("arc/rows/", "common");
+        Job job = verify("notes", "src/export/", "arc/rows/");
+        putMany("arc/rows/", "new");
+        put("arc/rows/1200", row(1200).withHeader(KEY, "stray"));
+
+        disabledKeys.add("common");
+        assertThat(check(job)).isNull();
+        assertStoppedBy(job, "stray");
+        assertThat(Auditor.findings(audit("notes"))).containsExactly("0 VERIFIED");
+        assertThat(check(job)).isNull();
+    }
+
+    @Test
+    void onAmazonOneFileThatIsEncryptedAnewIsFound() throws IOException {
+        onAmazon();
+        putMany("arc/rows/", "common");
+        Job job = verify("notes", "src/export/", "arc/rows/");
+        put("arc/rows/1200", row(1200).withHeader(KEY, "stray"));
+        requests.clear();
+        assertThat(check(job)).isNull();
+        assertThat(requestsFor("HEAD", "rows/")).hasSizeBetween(400, 409);
+
+        assertStoppedBy(job, "stray");
+    }
+
+    @Test
+    @KnownBug("a lost manifest is rebuilt with today's keys, which voids its certificate")
+    void aWipeAfterNewEncryptionVoidsNothing() throws IOException {
+        put("src/export/1", row(1));
+        put("arc/rows/1", row(1).withHeader(KEY, "old"));
+        verify("notes", "src/export/", "arc/rows/");
+        String certified = manifest();
+        checkState(manifestAfterAWipe().equals(certified));
+
+        put("arc/rows/1", row(1).withHeader(KEY, "new"));
+        assertThat(manifestAfterAWipe()).isEqualTo(certified);
+    }
+
+    private String manifestAfterAWipe() throws IOException {
+        service.close();
+        MoreFiles.deleteRecursively(folder.resolve("state/work"));
+        service = LocalService.open(folder.resolve("state"), Stores.open(server.environment("http://127.0.0.1")), 2);
+        checkState(check(verify("notes", "src/export/", "arc/rows/")) == null);
+        return manifest();
+    }
+
+    private String manifest() {
+        JobStatus status = service.call(new Request.Status("notes", null, null, false));
+        return requireNonNull(status.shards().getFirst().manifest());
+    }
+
+    @Test
+    void aTablesLogHasAKeyOfItsOwn() throws IOException {
+        onAmazon();
+        put("src/export/1", row(1));
+        put("arc/rows/1", row(1).withHeader(KEY, "common"));
+        String log = """
+                {"protocol":{"minReaderVersion":1,"minWriterVersion":2}}
+                {"metaData":{"id":"a","format":{"provider":"parquet","options":{}},"partitionColumns":[],"configuration":{},\
+                "schemaString":"{\\"type\\":\\"struct\\",\\"fields\\":[{\\"name\\":\\"id\\",\\"type\\":\\"long\\",\\"nullable\\":true,\\"metadata\\":{}}]}"}}
+                {"add":{"path":"1.parquet","partitionValues":{},"size":%d,"modificationTime":1,"dataChange":true}}
+                """.formatted(row(1).size());
+        bucket("arc")
+                .objects()
+                .put(
+                        "rows/_delta_log/00000000000000000000.json",
+                        ServedObject.of(log.getBytes(UTF_8)).withHeader(KEY, "log"));
+        Job job = verify("notes", "src/export/", "arc/rows/", ", format: delta");
+        assertThat(check(job)).isNull();
+
+        disabledKeys.add("log");
+        assertThatThrownBy(() -> check(job)).hasMessageContaining("KMS.DisabledException");
+    }
+
+    @Test
+    void anAuditWarnsOfReplicatedDeletions() throws Exception {
+        put("src/export/1", row(1));
+        put("arc/export/1", replica(1));
+        assertRefused(verify("notes", "src/export/", "arc/export/"), null);
+        rulesOfSource = rule("Enabled", "<Filter/>" + MARKERS.formatted("Enabled"), "arc");
+
+        assertThat(audit("notes").warnings()).singleElement().asString().contains("replicates deletions");
+    }
+
+    @Test
+    void anAuditFindsAnExpiringFileAlthoughTheKeysOfTheSourceAreRevoked() throws Exception {
+        put("src/export/1", row(1));
+        put("arc/export/1", row(1));
+        Job job = verify("notes", "src/export/", "arc/export/");
+        var _ = service.call(new Request.Check(job, List.of(new Request.Claim(0, null, null)), true));
+        sourceRejectsKeys = true;
+        assertThat(Auditor.findings(audit("notes"))).containsExactly("0 VERIFIED");
+
+        put("arc/export/1", row(1).withHeader("x-amz-expiration", "expiry-date=\"Fri, 01 Jan 2100 00:00:00 GMT\""));
+
+        assertThat(audit("notes").shards().getFirst().code()).isEqualTo(Code.ARCHIVE_EXPIRES);
+    }
+
+    @Test
+    void anArchiveThatHasMovedToAColdTierPassesWhileItsKeyWorks() throws IOException {
+        put("src/export/1", row(1));
+        ServedObject encrypted = row(1).withHeader(KEY, "common");
+        put("arc/rows/1", encrypted);
+        Job job = verify("notes", "src/export/", "arc/rows/");
+        put("arc/rows/1", encrypted.withHeader("x-amz-storage-class", "DEEP_ARCHIVE"));
+
+        disabledKeys.add("common");
+        assertThat(check(job)).extracting(Refusal::code).isEqualTo(Code.FILE_UNREADABLE);
+        disabledKeys.clear();
+        assertThat(check(job)).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Enabled, <Filter/>, Enabled, arc, true",
+        "Enabled, <Prefix>exp</Prefix>, , arc, true",
+        "Enabled, <Filter><Prefix>export/1</Prefix></Filter>, Enabled, arc, true",
+        "Enabled, <Filter/><DeleteReplication><Status>Enabled</Status></DeleteReplication>, Disabled, arc, true",
+        "Enabled, <Filter/>, Disabled, arc, false",
+        "Disabled, <Filter/>, Enabled, arc, false",
+        "Enabled, <Filter><And><Prefix>logs/</Prefix></And></Filter>, Enabled, arc, false",
+        "Enabled, <Filter/>, Enabled, other-arc, false"
+    })
+    void aReplicaPassesOnlyIfNoRuleCarriesDeletionsToIt(
+            String status, String filter, @Nullable String markers, String destination, boolean refused)
+            throws IOException {
+        put("src/export/1", row(1));
+        put("arc/export/1", replica(1));
+        Job job = verify("notes", "src/export/", "arc/export/");
+        rulesOfSource = rule(status, filter + (markers == null ? "" : MARKERS.formatted(markers)), destination);
+
+        assertRefused(job, refused ? "replicates deletions" : null);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "403, AccessDenied, false, s3:GetReplicationConfiguration",
+        "501, NotImplemented, true, holds replicas",
+        "501, NotImplemented, false,",
+        "404, ReplicationConfigurationNotFoundError, true,"
+    })
+    void aStoreThatShowsNoRules(int status, String code, boolean isReplica, @Nullable String reason)
+            throws IOException {
+        put("src/export/1", row(1));
+        put("arc/export/1", isReplica ? replica(1) : row(1));
+        rulesOfSource = Answer.error(status, code);
+
+        assertRefused(verify("notes", "src/export/", "arc/export/"), reason);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"arc/rows/", "arc/"})
+    void anArchiveUnderOtherNamesNeedsNoRightToTheRules(String archive) throws IOException {
+        put("src/export/1", row(1));
+        put("arc/rows/1", row(1));
+        rulesOfSource = Answer.error(403, "AccessDenied");
+
+        assertRefused(verify("notes", "src/export/", archive), null);
+    }
+
+    /** One job's source is replicated to the other's archive. Whichever comes second is stopped. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replicationBetweenTwoJobsStopsTheSecondGate(boolean sourceFirst) throws IOException {
+        put("src/export/1", row(1));
+        put("lake/rows/1", row(1));
+        put("other/dump/1", row(1));
+        put("arc/export/1", replica(1));
+        Job ofSource = verify("source", "src/export/", "lake/rows/");
+        Job ofReplica = verify("replica", "other/dump/", "arc/export/");
+        rulesOfSource = rule("Enabled", "<Filter/>" + MARKERS.formatted("Enabled"), "arc");
+
+        assertRefused(sourceFirst ? ofSource : ofReplica, null);
+        assertRefused(sourceFirst ? ofReplica : ofSource, "replicates deletions");
+
+        rulesOfSource = NO_RULES;
+        assertRefused(sourceFirst ? ofReplica : ofSource, null);
+    }
+
+    /** One worker's listing has shown it empty, perhaps in an older copy, and its list may still be used. */
+    @ParameterizedTest
+    @CsvSource({"410, Gone", "403, AccessDenied", "403, InvalidAccessKeyId"})
+    void soDoesASourceThatWasListedAsEmptyAndHasFilesOrDoesNotAnswer(int status, String code) throws IOException {
+        put("src/export/1", row(1));
+        put("lake/rows/1", row(1));
+        put("other/dump/1", row(1));
+        put("arc/export/1", replica(1));
+        Job ofSource = verify("source", "src/export/", "lake/rows/");
+        assertThat(service.call(new Request.Check(ofSource, List.of(new Request.Claim(0, null, null)), true))
+                        .outcomes()
+                        .getFirst()
+                        .refusal())
+                .isNull();
+        bucket("src").objects().clear();
+        verify("source", "src/export/", "lake/rows/");
+        Job ofReplica = verify("replica", "other/dump/", "arc/export/");
+        rulesOfSource = rule("Enabled", "<Filter/>" + MARKERS.formatted("Enabled"), "arc");
+        assertRefused(ofReplica, null);
+
+        put("src/export/1", row(1));
+        assertRefused(ofReplica, "replicates deletions");
+
+        put("arc/export/1", row(1));
+        failureOfSource = Answer.error(status, code);
+        assertRefused(ofReplica, "s3://src/export/ does not answer");
+
+        var waiving = new Request.Check(ofReplica, List.of(new Request.Claim(0, null, null)), false);
+        assertThat(service.call(waiving.withWaiver("shut down")).waivers()).hasSize(1);
+        assertRefused(ofReplica, null);
+        failureOfSource = null;
+        assertRefused(ofReplica, "replicates deletions");
+    }
+
+    private Answer answer(LoopbackS3.Request request) {
+        requests.add(request);
+        if (sourceRejectsKeys && request.bucket().equals("src")) {
+            return Answer.error(403, "InvalidAccessKeyId");
+        }
+        Answer failure = failureOfSource;
+        if (failure != null && request.bucket().equals("src")) {
+            return failure;
+        }
+        if (request.query().containsKey("replication")) {
+            return request.bucket().equals("src") ? rulesOfSource : NO_RULES;
+        }
+        Bucket bucket = bucket(request.bucket());
+        ServedObject object = bucket.objects().get(request.key());
+        boolean reads = request.method().equals("GET");
+        if (object != null && (reads || request.headers().containsKey("x-amz-checksum-mode"))) {
+            if (reads && object.headers().containsKey("x-amz-storage-class")) {
+                return Answer.error(403, "InvalidObjectState");
+            }
+            if (disabledKeys.contains(object.headers().getOrDefault(KEY, ""))) {
+                return Answer.error(400, "KMS.DisabledException");
+            }
+        }
+        return bucket.answer(request);
+    }
+
+    private static Answer rule(String status, String settings, String destination) {
+        return Answer.text(
+                200,
+                "<ReplicationConfiguration><Rule>" + settings + "<Status>" + status + "</Status><Destination><Bucket>"
+                        + "arn:aws:s3:::" + destination + "</Bucket></Destination></Rule></ReplicationConfiguration>");
+    }
+
+    private static ServedObject row(long id) throws IOException {
+        return ServedObject.of(new TestFile(TestColumn.longs("id", id)).bytes());
+    }
+
+    private static ServedObject replica(long id) throws IOException {
+        return row(id).withHeader("x-amz-replication-status", "REPLICA");
+    }
+
+    private void put(String path, ServedObject object) {
+        int slash = path.indexOf('/');
+        bucket(path.substring(0, slash)).objects().put(path.substring(slash + 1) + ".parquet", object);
+    }
+
+    private Bucket bucket(String name) {
+        return buckets.computeIfAbsent(name, _ -> new Bucket());
+    }
+
+    /** A source, and an archive in which one file in the middle has the key {@code rare}. */
+    private void putMany(String archive, String key) throws IOException {
+        for (int id = 1000; id < 1400; id++) {
+            put(archive + id, row(id).withHeader(KEY, id == RARE ? "rare" : key));
+        }
+        put(
+                "src/export/all",
+                ServedObject.of(new TestFile(TestColumn.longs(
+                                "id", LongStream.range(1000, 1400).boxed().toArray()))
+                        .bytes()));
+    }
+
+    private List<LoopbackS3.Request> requestsFor(String method, String prefix) {
+        return requests.stream()
+                .filter(request ->
+                        request.method().equals(method) && request.key().startsWith(prefix))
+                .toList();
+    }
+
+    private void assertStoppedBy(Job job, String key) {
+        disabledKeys.add(key);
+        assertThat(requireNonNull(check(job), "the gate has passed").reason()).contains("the key " + key);
+        disabledKeys.remove(key);
+    }
+
+    private JobStatus audit(String name) throws IOException, InterruptedException {
+        JobFile file = JobFile.load(folder.resolve(name + ".yaml"));
+        return AuditRun.complete(
+                        new Connection(service, () -> {}), file, null, false, new PrintWriter(Writer.nullWriter()))
+                .ended()
+                .status();
+    }
+
+    private Job verify(String name, String source, String archive) throws IOException {
+        return verify(name, source, archive, "");
+    }
+
+    private Job verify(String name, String source, String archive, String settings) throws IOException {
+        JobFile file = JobFile.load(
+                Files.writeString(folder.resolve(name + ".yaml"), """
+                name: %s
+                columns: {id: int}
+                key: id
+                shards: {count: 1, column: id, rule: modulo}
+                source: {path: 's3://%s', assume: [complete-listing]}
+                archive: {path: 's3://%s', assume: [visible-expiry, separate-copy]%s}
+                """.formatted(name, source, archive, settings)));
+        long run = service.call(new Request.Verify(file.job(), file.map(), List.of(0), false, false))
+                .run();
+        while (service.call(new Request.Status(name, null, null, true)).finishedRun() < run) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+        }
+        return file.job();
+    }
+
+    private @Nullable Refusal check(Job job) {
+        return gate(job, false);
+    }
+
+    /** It permits no deletion, and so takes the recorded keys. */
+    private @Nullable Refusal certify(Job job) {
+        return gate(job, true);
+    }
+
+    private @Nullable Refusal gate(Job job, boolean certificateOnly) {
+        var outcome = service.call(
+                        new Request.Check(job, List.of(new Request.Claim(0, null, null)), false, certificateOnly))
+                .outcomes()
+                .getFirst();
+        return outcome.refusal() == null ? null : new Refusal(requireNonNull(outcome.code()), outcome.refusal());
+    }
+
+    /** Takes some words of the reason, or null if the gate is to pass. */
+    private void assertRefused(Job job, @Nullable String reason) {
+        Refusal refusal = check(job);
+        if (reason == null) {
+            assertThat(refusal).isNull();
+        } else {
+            assertThat(refusal).extracting(Refusal::code).isEqualTo(Code.ARCHIVE_EXPIRES);
+            assertThat(requireNonNull(refusal).reason()).contains(reason);
+        }
+    }
+}

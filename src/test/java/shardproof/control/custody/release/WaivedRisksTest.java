@@ -1,0 +1,50 @@
+package shardproof.control.custody.release;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import shardproof.api.Reply;
+import shardproof.api.Request;
+import shardproof.common.Code;
+import shardproof.control.Row;
+import shardproof.control.Site;
+import shardproof.control.custody.export.OnRestores;
+
+/** One waiver answers every objection of its kind, so the refusal that leads to it names them all. */
+class WaivedRisksTest extends OnRestores {
+    private static final String WITHOUT_BODIES = """
+            name: slim
+            columns: {workspace: int, id: int, title: string}
+            key: [workspace, id]
+            shards: {count: 1, column: workspace, rule: modulo}
+            archive: {path: slim/, uncompared: [body]}
+            source: {path: archive/, uncompared: [body]}
+            """;
+
+    @Test
+    void anUnmountedArchiveHidesNoOtherJobsLastCopy() throws IOException {
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            site.write("another-" + Site.source(workspace), Row.range(workspace, 100, 101));
+            site.write("another-" + Site.archive(workspace), Row.range(workspace, 100, 101));
+            site.write("slim/" + workspace + ".parquet", Row.all(workspace).reversed());
+        }
+        releaseAll();
+        site.write("job.yaml", Site.JOB.replace("notes", "another").replace("path: ", "path: another-"));
+        site.verifyAndRelease();
+        site.verifyAs(WITHOUT_BODIES);
+        assertThat(site.check(0, null).refusal()).contains("notes").doesNotContain("another");
+
+        site.move("another-archive", "not-mounted");
+
+        Site.assertRefused(
+                site.check(0, null),
+                Code.RELEASED_ROWS_AT_RISK,
+                "body of the job another (shards 0-2)",
+                "body of the job notes (shards 0-2)");
+        Reply.Checked waived = site.call(new Request.Check(site.job(), List.of(new Request.Claim(0, null, null)), false)
+                .withWaiver("both may go"));
+        assertThat(waived.outcomes().getFirst().refusal()).isNull();
+    }
+}
