@@ -170,100 +170,78 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 
 ## `control`
 
+- [Audits pushed erasures out of the history, and restored acts never entered it](acts-leave-history.md)
+- [A commit between a gate's listings left a part of a table to one worker](commit-leaves-part-to-one-planner.md)
+- [One `forget` removed a job twice](forget-counts-twice.md)
+- [A fail-over during `forget` left the scratch for good](forget-leaves-scratch.md)
+- [A repeated `forget` exited with 2](forget-repeat-fails.md)
+- [Restores, slow growth and listings at once could exhaust a leader's heap](growth-passes-the-budget.md) (**left open**)
+- [`history` had no trace of restored releases](history-lacks-restored-releases.md)
+- [`status` takes over a second beside three wrecked jobs](k28-status-is-slow.md)
+- [Control nodes run out of heap as jobs add up](k29-jobs-fill-heap.md) (**left open**)
+- [A release was recorded although its caller had been killed](killed-caller-is-recorded.md) (**left open**)
+- [A command was recorded although its caller had left while its map was stored](leaver-recorded-after-its-map.md)
+- [One `cancel` counted twice](repeat-cancel-ends-later-run.md)
+- [A repeated `forget` removed a later job of the same name](repeat-forget-removes-new-job.md)
+- [The repeat of an `import` without a release was refused](repeat-of-empty-import-refused.md)
+- [One `restore` counted twice](repeat-restore-voids.md)
+- [One `verify` counted twice](repeat-verify-undoes-edit.md)
+- [A restore emptied the history of a job without an open release](restore-wipes-history.md)
+- [A command waited for good on a full disk](state-full-disk-hangs.md)
+- [A status blamed another job's store](status-blames-other-jobs-store.md)
+- [After a wipe, a job whose map had grown could not be bundled](wipe-cure-lacks-former-map.md)
+
+## `control.custody.audit`
+
+- [`verify --release` passed a top-up while an audit's alarm stood](alarm-outlives-top-up.md)
+- [An audit over the API passed rows that it had not read](api-audit-passes-unread.md)
+- [An audit passed over a checked source that had been replaced](audit-counts-files-of-checked-source.md)
+- [An audit under another shard rule reported lost rows](audit-elsewhere-ignores-shard-rule.md)
+- [An audit passed the loss of rows that were checked after a release](audit-passes-lost-checked-wave.md)
+- [An audit at the kept location ignored the rest of the job file](audit-passes-other-job-file.md)
+- [An audit took an old count of source files for a present source](audit-trusts-stale-source-count.md)
+- [An audit turned the refusal of an absent export into VERIFIED](audit-turns-refusal-into-verified.md)
+- [An audit waited for ever for a source that had been switched off](audit-waits-for-gone-source.md)
+- [The gate guessed from a pattern whether a source's folders hold a column](chain-guesses-folders-from-pattern.md) (**left open**)
+- [A column that a compaction had renamed was left out of a migration](chain-misses-renamed-file-column.md)
+- [The chain rule missed an archive whose names were spelt otherwise](chain-misses-respelt-names.md)
+- [A default could be changed in two edits](default-changes-in-two-edits.md)
+- [An audit took a default that an edit could not](default-explains-damage-away.md)
+- [`forget` lifted the protection that a certificate had given](forget-lifts-chain-rule.md)
+- [Any source file ended an audit's warning of a forgotten release](known-k12-forgotten-release.md)
+- [An audit passed a release that a rollback had erased](known-k2-rollback-audit.md)
+- [The word that a refusal asked for had a job's released shards refused](mark-refuses-released-wave.md)
+- [A faithful migration was stopped by its own deletions](optional-column-stops-migration.md)
+- [Another job's release hid the loss of a later file](other-jobs-release-hides-late-file.md)
+- [A default could be edited after an audit had passed with it](partly-failed-audit-fixes-no-default.md)
+- [`retire --shards` passed over a shard that the job lacks](retire-passes-over-absent-shard.md)
+- [A passed audit outlived the revocation of a worker](revocation-spares-last-audit.md)
+- [An ordinary export was taken for a rewritten archive, and refused for good](similar-table-blocked-for-good.md) (**left open**)
+- [Rolling audits went by wrong times](wrong-times-of-reads.md)
+
+## `control.custody.erase`
+
 - [An abandoned copy kept a home from moving](abandoned-copy-keeps-home.md)
 - [An audit of an unmounted archive made a mistaken erasure final](absent-archive-blocks-withdrawal.md)
 - [An audit of an unmounted archive closed erasures that had not begun](absent-archive-closes-erasure.md)
 - [An unmounted source ends the doubt about an old release (open)](absent-source-ends-doubt.md)
-- [An acceptance lost its shard's tally, or another tenant's verified rows](acceptance-drops-tally-and-late-rows.md)
-- [Accepting one tenant failed the late rows of another](acceptance-forgets-top-up.md)
 - [Accepting one tenant let an erased one return](acceptance-lets-erased-rows-return.md)
 - [An acceptance stranded an earlier certificate](acceptance-strands-certificate.md)
-- [An audit passed the loss of accepted late rows](accepted-late-rows-unowed.md)
 - [An accepted loss blocked a top-up for good](accepted-loss-blocks-top-up.md)
-- [Audits pushed erasures out of the history, and restored acts never entered it](acts-leave-history.md)
-- [Advice suggested `retire` where only a second worker was missing](advice-hides-missing-second-worker.md)
 - [The audit of a backup advised making it the job's archive](advice-moves-job-to-backup.md)
-- [`verify --release` passed a top-up while an audit's alarm stood](alarm-outlives-top-up.md)
-- [An audit over the API passed rows that it had not read](api-audit-passes-unread.md)
-- [An API check without a certificate skipped the guards](api-check-skips-guards.md)
-- [An archive under once released names stops other tables' gates](archive-moved-back-stops-all-gates.md)
 - [An audit advised deleting the only copy of released rows](audit-advises-deleting-owed-rows.md)
 - [A failed audit called released late rows surplus](audit-calls-released-top-up-surplus.md)
-- [An audit passed over a checked source that had been replaced](audit-counts-files-of-checked-source.md)
-- [An audit under another shard rule reported lost rows](audit-elsewhere-ignores-shard-rule.md)
-- [An audit passed what might be the source of a release from before pins](audit-exempts-releases-before-pins.md)
 - [An audit forgot a certified shard that had left the job](audit-forgets-dropped-shard.md)
-- [An audit refuses a late file that expires with its own obligation (open)](audit-holds-late-file-to-longest-obligation.md)
-- [An audit passed an archive that had become part of a table](audit-passes-converted-table.md)
-- [An audit passed the loss of rows that were checked after a release](audit-passes-lost-checked-wave.md)
-- [An audit at the kept location ignored the rest of the job file](audit-passes-other-job-file.md)
-- [After a wipe, an audit passed a renamed source as the archive](audit-passes-renamed-source-after-wipe.md)
 - [An audit recorded a pass after a withdrawal](audit-record-misses-withdrawal.md)
-- [An audit took an old count of source files for a present source](audit-trusts-stale-source-count.md)
-- [An audit turned the refusal of an absent export into VERIFIED](audit-turns-refusal-into-verified.md)
-- [An audit waited for ever for a source that had been switched off](audit-waits-for-gone-source.md)
-- [Five more audits passed the loss of rows that were deleted without a known release](audits-after-a-restore.md) (**left open**)
-- [Audits on a timer starved a slow gate](audits-starve-a-slow-gate.md)
-- [A finding missed an archive that lay inside the finder's](bad-file-not-passed-to-nested-archive.md)
-- [A large bundle could be neither restored nor audited](big-bundle-unusable.md)
-- [An alarm advised `verify` after that `verify`](blank-alarm-outlives-verify.md)
-- [A release that the ledger had lost protected nothing](blank-stops-no-lossy-release.md)
 - [A bundle knows nothing of a wave that was only checked](bundle-audit-passes-checked-wave.md)
 - [A bundle's audit read an abandoned copy](bundle-audit-reads-abandoned-copy.md)
-- [A bundle left out the manifests of checks and certificates](bundle-lacks-checked-manifest.md)
-- [A forgotten job's covers were in no bundle](bundle-lacks-forgotten-covers.md)
-- [A bundle could not prove checked rows that were compacted with later ones](bundle-lacks-key-index.md)
-- [A retired release's receipt was in no bundle](bundle-lacks-retired-receipt.md)
 - [A bundle of a ledger that 0.7.0 had mixed up passed lost rows](bundle-of-mixed-ledger-passes.md)
-- [A bundle did not say that it lacked a forgotten job's manifest](bundle-silent-on-forgotten-manifest.md)
-- [Jobs with slow listings stopped sharing their archive's](busy-jobs-share-no-listing.md)
-- [A busy second worker made a sound gate exit with 3](busy-second-worker-refuses-gate.md)
-- [A certificate from before a restore let erased rows back](certificate-before-restore-admits-erased-rows.md)
-- [A certificate gives way to a later export](certificate-gives-way.md) (**left open**)
 - [A late row's certificate is not found again during an erasure (open)](certificate-lost-during-erasure.md)
-- [A renamed archive was released without one of its columns](chain-after-archive-moved.md)
-- [A leftover marker hid that an archive had moved](chain-after-compaction-leaves-marker.md)
-- [Any data file in the old folder hid that an archive had moved](chain-after-year-moved-out.md)
-- [The gate guessed from a pattern whether a source's folders hold a column](chain-guesses-folders-from-pattern.md) (**left open**)
-- [A migration lost a column that only folder names held](chain-loses-folder-column.md)
-- [A migration lost a column that had moved into folder names](chain-misses-column-moved-to-folder.md)
-- [A column that a compaction had renamed was left out of a migration](chain-misses-renamed-file-column.md)
-- [The chain rule missed an archive whose names were spelt otherwise](chain-misses-respelt-names.md)
-- [A bind mount hid that a source was an archive](chain-through-bind-mount.md)
-- [A damaged archive counted as whole](chain-trusts-damaged-archive.md)
-- [After a wipe, an audit passed a renamed source that had also changed](changed-renamed-source-passes-audit.md) (**left open**)
-- [A source that went after a check protected no column](check-then-migration-drops-column.md)
-- [After a check, a job with swapped sides released the other copy](check-then-swapped-job-releases.md)
-- [A check waited for good for a work store that gave errors](check-waits-for-stalled-tasks.md)
 - [The withdrawal of a begun erasure added a checked late row back twice](checked-late-row-added-back-twice.md)
-- [An erasure without its values closed over a checked late row](checked-late-row-outlives-erasure.md)
-- [Later rows that were deleted on a check are a MISMATCH](checked-later-rows-mismatch.md) (**left open**)
 - [A checked shard could not be topped up under an added column](checked-shard-top-up-under-added-column.md)
-- [Counts by column covered only the listed keys](column-totals-cover-listed-keys-only.md)
-- [A commit between a gate's listings left a part of a table to one worker](commit-leaves-part-to-one-planner.md)
-- [Checked rows that were compacted with late ones stop other tables' gates](compacted-check-stops-all-gates.md)
 - [One listing during a compaction misled an act](compaction-misleads-erase.md)
-- [A copied source was taken for its archive](copied-source-taken-for-archive.md)
-- [Workers on an exact copy do not notice rot in the original](copy-with-the-same-listing.md)
 - [A count stood for a set of files](count-stands-for-a-set-of-files.md)
-- [A damaged file of a live archive was blamed on the writers](damaged-live-file-loops-audit.md)
-- [A default could be changed in two edits](default-changes-in-two-edits.md)
-- [An audit took a default that an edit could not](default-explains-damage-away.md)
-- [Deleting a source file that the archive links voided the other shards](deleting-hard-linked-source-voids-all.md)
-- [A detached audit refused a release of 0.3.0 whose columns were reordered](detached-audit-misses-former-order.md)
-- [A doubt about a bucket's rules hid the rule that deleted the archive](doubt-hides-known-expiry.md)
-- [A verdict from before a doubt accounted for its shard for good](doubt-keeps-older-verdicts.md) (**left open**)
-- [Rows with a dropped column were not found after a rewrite](dropped-column-in-other-units.md)
-- [Each repair made the leader read every root](dropped-tally-read-every-root.md)
 - [An earlier verdict passed erased rows](earlier-verdict-passes-erased-rows.md)
-- [An edit of the job took certified rows out of every audit](edit-hides-certified-rows.md) (**left open**)
-- [An edit of a job lifted the protection of its archive's columns](edit-lifts-chain-rule.md)
-- [An edit took back a lifetime that an earlier edit had extended](edit-shortens-extended-lifetime.md)
-- [A source that was last listed as empty was not asked about replication](emptied-source-not-asked.md)
-- [An export without a release let a checked job be forgotten](empty-import-frees-checked-job.md)
-- [An empty release stood in for an export that was absent](empty-release-stands-in-for-absent-export.md)
-- [A list of keys that had ended held up all gates](ended-list-holds-gates.md)
-- [A verdict was voided when its released files could be read again](ended-objection-voids.md)
 - [`erase` crashed on a date of minus infinity](erase-crashes-on-infinite-date.md)
 - [An erasure was signed despite a loss in another shard](erase-despite-loss-elsewhere.md)
 - [`erase` gives up beside a running deletion](erase-gives-up-beside-deletion.md)
@@ -271,7 +249,6 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [`erase` missed sound rows after a migration that renamed a column](erase-refused-after-renaming-migration.md)
 - [An erasure of no rows freed another job's rows](erase-says-no-row-but-frees-rows.md)
 - [Another job's gates starved `erase` and `verify`](erase-starved-by-other-job.md)
-- [Another job's audits starved an erasure](erase-starved-by-sharers-audits.md)
 - [A backup from before a top-up passed with rows that 0.7.0 had erased](erased-rows-pass-after-upgrade.md)
 - [Erased rows that were exported anew passed as a top-up](erased-rows-pass-as-top-up.md)
 - [Erased rows came back into a checked shard unnoticed](erased-rows-return-to-checked-shard.md)
@@ -279,264 +256,323 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [An erasure closed because its column had been renamed](erasure-closes-after-column-rename.md)
 - [An open erasure read a rewritten archive in the old unit](erasure-reads-new-archive-in-old-unit.md)
 - [An erasure read another job's timestamps in its own unit](erasure-reads-other-job-in-own-unit.md)
-- [After an erasure, other tables of the same columns get no list of `extra` keys](erasure-refuses-other-archives.md)
+- [One failed sweep left selected values in the work store](failed-sweep-keeps-values.md)
+- [The first audit warned of shelved acts that it had just read](first-audit-warns-of-read-acts.md)
+- [`forget` let a repair copy erased rows back](forget-drops-keep-after-erasure.md)
+- [A ledger that had gone back left selected values in the work store](forgotten-erasure-keeps-values.md)
+- [A trial that 0.6.0 had forgotten blocked every erasure](forgotten-trial-blocks-erase.md)
+- [A further late row stranded the top-up of an accepted tenant](further-late-row-strands-accepted-tenant.md)
+- [The gate did not see doubtful acts that 0.7.0 had shelved](gate-misses-shelved-doubts.md)
+- [A gate could overtake the withdrawal of an erasure](gate-overtakes-withdrawal.md)
+- [Steady releases of one table starved another table's gate](gate-starved-by-other-table.md)
+- [Accepting one tenant's loss undid the erasure of another](gone-undoes-erasure.md)
+- [`erase` took the emptied folder of a migrated archive](gone-writes-off-migrated-archive.md)
+- [A half-deleted release passed a column that the archive lacked](half-deleted-release-passes-new-column.md)
+- [After a wipe, the rest of a released source closed an erasure](half-deleted-source-closes-erasure.md) (**left open**)
+- [Two new kinds of heir lacked something that was owed](heir-with-fewer-owed-values.md)
+- [An acceptance that 0.7.0 ignored left restored rows unowed](ignored-acceptance-passes-loss.md)
+- [An interrupted erasure left its values in the work store](interrupted-erase-keeps-values.md)
+- [A killed erasure lost its tally, and a later acceptance undid it](killed-erase-loses-tally.md)
+- [A killed withdrawal left another erasure without its remainder](killed-withdraw-loses-other-erasure.md)
+- [A withdrawal added a late row back twice](late-row-added-back-twice.md)
+- [A late row hid that an erasure had begun](late-row-hides-begun-erasure.md)
+- [One late row hid the loss of accepted rows](late-row-hides-loss-of-accepted-rows.md)
+- [Many late rows hid what an acceptance had given up](late-rows-hide-accepted-loss.md)
+- [An erasure's list freed a late row of a sibling table](list-frees-row-of-sibling-table.md)
+- [A loss before the first audit could be accepted only by whole shards](loss-before-first-audit.md)
+- [An erasure without its selector closed with rows left](lost-selector-closes-erasure-early.md)
+- [The gate passed a source whose whole top-up had been accepted as lost](lost-top-up-passes-gate.md)
+- [A MISMATCH made an audit call a sound source unaccounted](mismatch-revives-unaccounted.md)
+- [A ledger that 0.7.0's restore had mixed went on passing losses](mixed-ledger-passes-after-upgrade.md)
+- [A restore did not follow a move that 0.7.0 had recorded](move-by-070-is-not-restored.md)
+- [An audit of a moved archive took an old listing for a source](moved-audit-passes-dropped-wave.md)
+- [A check of an old certificate hid the loss of accepted rows](old-certificate-hides-loss-of-accepted-rows.md)
+- [An older bundle took a job that 0.7.0 had restored back to its abandoned archive](older-070-bundle-moves-job-back.md)
+- [Rows that 0.7.0 accepted beside an open erasure were not owed](open-erasure-hides-loss-after-upgrade.md)
+- [Any open erasure let the gate pass a top-up with erased rows](open-erasure-lets-erased-top-up-pass.md)
+- [An audit no longer counted an open erasure's rows](open-erasure-loses-its-count.md)
+- [A top-up brought back rows that an open erasure had taken before the upgrade](open-erasure-of-0.8.0-stops-nothing.md)
+- [Another job's release kept a restore from following a move](other-release-hides-070-move.md)
+- [An erasure without its values failed sound archives, or closed early](overtaken-erasure-without-values.md)
+- [A paused leader wrote selected values after they had been swept](paused-leader-writes-values-late.md)
+- [A repeated release omitted a column that had been made uncompared since](receipt-omits-newly-uncompared-column.md)
+- [A redaction stranded a checked top-up](redaction-strands-checked-top-up.md)
+- [A refused restore left no trace of the bundle's releases](refused-restore-forgets-bundle.md)
+- [A release of an unfinished export by 0.7.0 still passed](released-source-escapes-new-listing-rules.md)
+- [A migration that renamed the selected column freed every row](renaming-migration-frees-all-rows.md)
+- [An erasure that was repeated after its values were lost outlived its withdrawal](repeat-after-lost-values-outlives-withdrawal.md)
+- [A repeated request became a second act](repeated-act-is-a-new-act.md)
+- [A repeated erasure outlived its withdrawal](repeated-erase-outlives-withdrawal.md)
+- [A repeated acceptance hid the loss that the first had accepted](repeated-gone-hides-its-loss.md)
+- [A restore after a check hid one loss, and invented another](restore-after-check-passes-loss.md)
+- [A restore ended the account of a certified shard that had left the map](restore-forgets-dropped-shard.md)
+- [Restored rows still needed a waiver after a top-up](restored-rows-need-waiver-after-top-up.md)
+- [Restored rows were not owed again after a top-up](restored-rows-not-owed-after-top-up.md)
+- [After `retire`, an erased tenant became owed again where 0.8.0 had refused](retire-lets-erased-tenant-return.md)
+- [Nothing read the archive of a source that was deleted on a check](rot-behind-a-checked-source.md)
+- [The second of two erasures closed before it had begun](second-erasure-closes-without-selector.md)
+- [A selector stayed after one failed deletion](selector-outlives-failed-deletion.md)
+- [A shared erasure named one job, and counted the rows of all](shared-erasure-names-one-job.md)
+- [Tables in sibling folders shared an erasure, and months at the top did not](sibling-tables-share-erasure.md)
+- [Some erased rows passed as late ones](some-erased-rows-pass-as-late-ones.md)
+- [An old count of deletable files let the last copy of lost rows go](stale-count-frees-lost-rows.md)
+- [A tenant that is not UTF-8 could not be named](tenant-not-utf8-cannot-be-named.md)
+- [A release owed the rows of an erasure that lacked its values](top-up-closes-erasure-without-values.md)
+- [An old bundle moved a job back to an abandoned copy](twice-moved-archive-moves-back.md)
+- [An unsigned retired release displaced the signed one](unsigned-receipt-displaces-signed.md)
+- [The upgrade listed an erasure's rows while they were unmounted](upgrade-lists-unmounted-archive.md)
+- [A withdrawal without workers denied its own act](withdraw-without-workers-denies-its-act.md)
+- [A withdrawal passed the loss of a late row that was certified during the erasure](withdrawal-drops-certified-late-row.md)
+- [A withdrawal made a running audit report a loss](withdrawal-fails-running-audit.md)
+- [Withdrawing one erasure undid a later one](withdrawal-undoes-closed-erasure.md)
+- [A withdrawn redaction stranded the deletion of its rows](withdrawn-redaction-strands-deletion.md)
+
+## `control.custody.export`
+
+- [A bundle left out the manifests of checks and certificates](bundle-lacks-checked-manifest.md)
+- [A forgotten job's covers were in no bundle](bundle-lacks-forgotten-covers.md)
+- [A bundle could not prove checked rows that were compacted with later ones](bundle-lacks-key-index.md)
+- [A retired release's receipt was in no bundle](bundle-lacks-retired-receipt.md)
+- [A bundle did not say that it lacked a forgotten job's manifest](bundle-silent-on-forgotten-manifest.md)
+- [A certificate from before a restore let erased rows back](certificate-before-restore-admits-erased-rows.md)
+- [An empty release stood in for an export that was absent](empty-release-stands-in-for-absent-export.md)
+- [A fork outlived the withdrawal of both its erasures](fork-outlives-withdrawals.md)
+- [The archive of a release by 0.6.0 never counted as lasting](home-from-before-pins-is-never-believed.md)
+- [An import of `null` was answered with 500](import-of-null.md)
+- [Programs written for 0.8.0 could no longer move key indexes](key-transfer-needed-offset.md)
+- [An older bundle sent a job with only checks back to its old archive](older-bundle-moves-checked-job-back.md)
+- [One release before a restore leaves the bundle's shards no top-up (open)](release-before-restore-strands-top-up.md)
+- [A restore deleted the key index of checked rows](restore-deletes-key-index.md)
+- [A recovered ledger went on auditing the archive from before a move](restore-keeps-archive-before-move.md)
+- [A restore ignored the withdrawal of an erasure that the older ledger had closed](restore-misses-withdrawn-erasure.md)
+- [A restore sent a job back to an abandoned copy](restore-moves-job-back.md)
+- [A restore brought back remainders that later acts had removed](restore-revives-accepted-loss.md)
+- [In a new ledger, a withdrawal spared a verdict that rested on the erasure](restored-generation-outlives-withdrawal.md)
+- [A job that was restored alone closed a shared erasure](restored-job-closes-shared-erasure.md)
+- [The cure for a stolen control disk went on with its hash key](restored-job-keeps-stolen-hash-key.md)
+- [A verdict took the id of a restored heir, and proved rows that it lacked](reused-generation-proves-lost-rows.md)
+- [The rollback witness misses two rollbacks](rollback-witness-gaps.md)
+- [A repeated withdrawal made another job forget a closed erasure](second-withdrawal-undoes-closed-erasure.md)
+- [`skip` hid that every released row was gone](skip-hides-loss-of-released-rows.md)
+- [A file was printed although `skip` named it](skipped-file-is-printed-after-a-release.md)
+- [A stolen hash key left late rows no way out](stolen-key-strands-top-up.md)
+
+## `control.custody.release`
+
+- [Advice suggested `retire` where only a second worker was missing](advice-hides-missing-second-worker.md)
+- [An API check without a certificate skipped the guards](api-check-skips-guards.md)
+- [An archive under once released names stops other tables' gates](archive-moved-back-stops-all-gates.md)
+- [An audit passed what might be the source of a release from before pins](audit-exempts-releases-before-pins.md)
+- [An audit refuses a late file that expires with its own obligation (open)](audit-holds-late-file-to-longest-obligation.md)
+- [After a wipe, an audit passed a renamed source as the archive](audit-passes-renamed-source-after-wipe.md)
+- [Five more audits passed the loss of rows that were deleted without a known release](audits-after-a-restore.md) (**left open**)
+- [Audits on a timer starved a slow gate](audits-starve-a-slow-gate.md)
+- [A release that the ledger had lost protected nothing](blank-stops-no-lossy-release.md)
+- [A certificate gives way to a later export](certificate-gives-way.md) (**left open**)
+- [A renamed archive was released without one of its columns](chain-after-archive-moved.md)
+- [A leftover marker hid that an archive had moved](chain-after-compaction-leaves-marker.md)
+- [Any data file in the old folder hid that an archive had moved](chain-after-year-moved-out.md)
+- [A migration lost a column that only folder names held](chain-loses-folder-column.md)
+- [A migration lost a column that had moved into folder names](chain-misses-column-moved-to-folder.md)
+- [A bind mount hid that a source was an archive](chain-through-bind-mount.md)
+- [A damaged archive counted as whole](chain-trusts-damaged-archive.md)
+- [After a wipe, an audit passed a renamed source that had also changed](changed-renamed-source-passes-audit.md) (**left open**)
+- [A source that went after a check protected no column](check-then-migration-drops-column.md)
+- [After a check, a job with swapped sides released the other copy](check-then-swapped-job-releases.md)
+- [A check waited for good for a work store that gave errors](check-waits-for-stalled-tasks.md)
+- [Later rows that were deleted on a check are a MISMATCH](checked-later-rows-mismatch.md) (**left open**)
+- [Checked rows that were compacted with late ones stop other tables' gates](compacted-check-stops-all-gates.md)
+- [A copied source was taken for its archive](copied-source-taken-for-archive.md)
+- [Workers on an exact copy do not notice rot in the original](copy-with-the-same-listing.md)
+- [Deleting a source file that the archive links voided the other shards](deleting-hard-linked-source-voids-all.md)
+- [A detached audit refused a release of 0.3.0 whose columns were reordered](detached-audit-misses-former-order.md)
+- [A verdict from before a doubt accounted for its shard for good](doubt-keeps-older-verdicts.md) (**left open**)
+- [An edit of the job took certified rows out of every audit](edit-hides-certified-rows.md) (**left open**)
+- [An edit of a job lifted the protection of its archive's columns](edit-lifts-chain-rule.md)
+- [An edit took back a lifetime that an earlier edit had extended](edit-shortens-extended-lifetime.md)
+- [A source that was last listed as empty was not asked about replication](emptied-source-not-asked.md)
+- [An export without a release let a checked job be forgotten](empty-import-frees-checked-job.md)
+- [A verdict was voided when its released files could be read again](ended-objection-voids.md)
+- [Another job's audits starved an erasure](erase-starved-by-sharers-audits.md)
 - [In a large archive, not even a small shard's files were all asked](expiry-asks-few-files-of-small-shard.md)
 - [A source that could not be read again confirmed its release](failed-reread-confirms-old-release.md)
-- [One failed sweep left selected values in the work store](failed-sweep-keeps-values.md)
 - [A faithful migration was refused for a unit that a home once had](faithful-migration-refused-for-units.md)
-- [A file that stopped workers in its fetch got a sound one refused](fetch-blames-the-file-before.md)
-- [A failed read was forgotten if its worker died first](finding-dies-with-worker.md)
-- [The first audit warned of shelved acts that it had just read](first-audit-warns-of-read-acts.md)
-- [One `forget` removed a job twice](forget-counts-twice.md)
-- [`forget` let a repair copy erased rows back](forget-drops-keep-after-erasure.md)
-- [A fail-over during `forget` left the scratch for good](forget-leaves-scratch.md)
-- [`forget` lifted the protection that a certificate had given](forget-lifts-chain-rule.md)
-- [A repeated `forget` exited with 2](forget-repeat-fails.md)
-- [A ledger that had gone back left selected values in the work store](forgotten-erasure-keeps-values.md)
-- [A failed read was dropped with its job](forgotten-job-drops-noted-finding.md)
-- [A trial that 0.6.0 had forgotten blocked every erasure](forgotten-trial-blocks-erase.md)
-- [A fork outlived the withdrawal of both its erasures](fork-outlives-withdrawals.md)
-- [An export with an accepted late row brought erased rows back](former-remainder-readmits-erased-rows.md)
-- [A further late row stranded the top-up of an accepted tenant](further-late-row-strands-accepted-tenant.md)
-- [The gate counted a copy that the job had left](gate-counts-abandoned-copy.md)
-- [The gate did not see doubtful acts that 0.7.0 had shelved](gate-misses-shelved-doubts.md)
 - [A gate under way missed the withdrawal of an erasure](gate-misses-withdrawal.md)
 - [A gate passed after another table's archive was reported absent](gate-outlives-absent-archive.md)
 - [A gate released a last copy after an audit had reported the loss](gate-outlives-other-tables-loss.md)
-- [A gate could overtake the withdrawal of an erasure](gate-overtakes-withdrawal.md)
 - [A gate under way passed on tests that the ledger knew to be outdated](gate-passes-on-outdated-tests.md)
-- [Steady releases of one table starved another table's gate](gate-starved-by-other-table.md)
 - [The gate's time grew with shards times archive files](gate-time-grows-with-shards.md)
 - [A served source passed beside a shard that had a real copy](gateway-passes-in-a-batch.md)
 - [A gateway to another job's released files passed under `separate-copy`](gateway-to-released-files-on-assumption.md)
 - [A gateway was missed if its files had come by `tar`](gateway-whole-second-files.md)
 - [A gateway that shows whole seconds passed under `separate-copy`](gateway-with-whole-seconds.md)
-- [Accepting one tenant's loss undid the erasure of another](gone-undoes-erasure.md)
-- [`erase` took the emptied folder of a migrated archive](gone-writes-off-migrated-archive.md)
-- [Restores, slow growth and listings at once could exhaust a leader's heap](growth-passes-the-budget.md) (**left open**)
-- [A half-deleted release passed a column that the archive lacked](half-deleted-release-passes-new-column.md)
 - [An added optional column passed for NULL, though released folders held it](half-deleted-rows-never-compared.md)
-- [After a wipe, the rest of a released source closed an erasure](half-deleted-source-closes-erasure.md) (**left open**)
-- [Two new kinds of heir lacked something that was owed](heir-with-fewer-owed-values.md)
-- [`history` had no trace of restored releases](history-lacks-restored-releases.md)
-- [The archive of a release by 0.6.0 never counted as lasting](home-from-before-pins-is-never-believed.md)
-- [Owed rows did not follow a move while their source differed](home-stays-while-sides-differ.md)
 - [One hung look keeps later workers from the job](hung-look-blocks-later-workers.md)
-- [An acceptance that 0.7.0 ignored left restored rows unowed](ignored-acceptance-passes-loss.md)
-- [An import of `null` was answered with 500](import-of-null.md)
-- [An interrupted erasure left its values in the work store](interrupted-erase-keeps-values.md)
-- [`status --json` printed VERIFIED and exited 1](json-and-exit-status-differ.md)
-- [One misread bit passed a shard](k01-misread-bit-passes.md)
 - [A folder passed as its own archive behind a server](k03-folder-served-over-s3.md)
 - [A Delta table passed if its log could not be listed](k07-delta-log-denied.md)
 - [Only a sample of files was asked for its expiry](k08-expiry-sampled.md)
-- [A source file that was changed through a memory map was released](k10-mapped-write-keeps-version.md)
-- [A manifest held the SHA-256 of a misread](k11-wrong-sha256-in-manifest.md)
 - [`check` waited ten minutes for a work store, and then called the manifest lost](k23-check-waits-for-work-store.md)
-- [`status` takes over a second beside three wrecked jobs](k28-status-is-slow.md)
-- [Control nodes run out of heap as jobs add up](k29-jobs-fill-heap.md) (**left open**)
 - [A release was recorded after its caller had given up](k34-abandoned-checks.md)
 - [A released file that was moved to a bin was an archive file](k4-renamed-released-file-is-an-archive.md)
-- [Two different misreads in a row refused a sound file](k41-two-flips-refuse.md)
-- [Released keys were `extra` in a rewritten copy of the archive](k5-rewritten-copy-lists-released-keys.md) (**left open**)
-- [A finding missed a job that reached the file under another path](k6-bad-file-under-another-path.md)
-- [Programs written for 0.8.0 could no longer move key indexes](key-transfer-needed-offset.md)
-- [A release was recorded although its caller had been killed](killed-caller-is-recorded.md) (**left open**)
-- [A killed erasure lost its tally, and a later acceptance undid it](killed-erase-loses-tally.md)
-- [A killed withdrawal left another erasure without its remainder](killed-withdraw-loses-other-erasure.md)
-- [Any source file ended an audit's warning of a forgotten release](known-k12-forgotten-release.md)
-- [A wipe of the work store in mid-deletion stopped the rest from being printed](known-k16-wipe-mid-deletion.md) (**left open**)
 - [A release of 0.3.0 under another column order could not be audited](known-k19-column-order.md) (**left open**)
 - [A release of 0.3.0 with Hive's NULL folder in its key could not be audited](known-k19-null-folder-in-key.md)
-- [An audit passed a release that a rollback had erased](known-k2-rollback-audit.md)
-- [No manifest is removed after a restore](known-k35-manifests-stay.md) (**left open**)
 - [A moved archive with renamed columns was released as another table](known-moved-archive-other-table.md)
 - [An owed column that was left only in file names was released](known-owed-column-in-file-names.md)
 - [A gate of over 300,000 files missed a file with a new, dead key](large-gate-trusts-recorded-keys.md) (**left open**)
-- [A cut-off worker's late scan overruled a later finding of damage](late-report-overrules-damage.md)
-- [A withdrawal added a late row back twice](late-row-added-back-twice.md)
-- [A late row hid that an erasure had begun](late-row-hides-begun-erasure.md)
-- [One late row hid the loss of accepted rows](late-row-hides-loss-of-accepted-rows.md)
-- [Many late rows hid what an acceptance had given up](late-rows-hide-accepted-loss.md)
 - [A leader that may list the archive, but not ask when it expires](leader-may-not-ask-about-expiry.md)
-- [An outage ended a run if the leader itself had to read just then](leader-read-ends-run-in-outage.md)
-- [A command was recorded although its caller had left while its map was stored](leaver-recorded-after-its-map.md)
-- [An erasure's list freed a late row of a sibling table](list-frees-row-of-sibling-table.md)
-- [One listing exhausts the heap of a control node](listing-fills-heap.md)
 - [A live archive's gate said `try-again` for ever once scratch was lost](live-gate-stuck-after-scratch-loss.md)
-- [A live job passed a later wave on a scan that another job had contradicted](live-job-ignores-rot-before-its-verdict.md)
-- [A run ended with the refusal of a file that was gone](live-refusal-outlasts-its-file.md)
-- [A gate gave up before a sound table had had its turn](locked-tables-crowd-out-others.md)
-- [Locked tables kept all of a server's connections](locked-tables-hold-all-connections.md)
-- [A loss before the first audit could be accepted only by whole shards](loss-before-first-audit.md)
-- [A refusal advised deleting from an earlier list](lost-manifest-advises-old-list.md)
-- [After one loss of scratch, `offenders --all` kept giving up](lost-scratch-stops-full-list.md)
-- [An erasure without its selector closed with rows left](lost-selector-closes-erasure-early.md)
-- [A lost worker's slice waited for two leases in a row](lost-slice-waits-for-two-leases.md)
-- [The gate passed a source whose whole top-up had been accepted as lost](lost-top-up-passes-gate.md)
-- [`manifest --out` exported another job file's certificates](manifest-out-exports-other-job.md)
-- [A file whose rows span thousands of shards exhausts the heap](many-shards-exhaust-heap.md)
-- [The word that a refusal asked for had a job's released shards refused](mark-refuses-released-wave.md)
 - [A migrated archive was refused at its old path](migrated-archive-at-old-path.md)
-- [A MISMATCH made an audit call a sound source unaccounted](mismatch-revives-unaccounted.md)
-- [Misplaced rows were listed without saying that the archive lacks them](misplaced-without-archive-copy.md)
-- [Under the highest cap, some misplaced rows had no `archiveCopy`](misplaced-without-copy-at-high-cap.md)
-- [A ledger that 0.7.0's restore had mixed went on passing losses](mixed-ledger-passes-after-upgrade.md)
-- [A restore did not follow a move that 0.7.0 had recorded](move-by-070-is-not-restored.md)
 - [A moved archive was taken for its source](moved-archive-taken-for-source.md)
-- [An audit of a moved archive took an old listing for a source](moved-audit-passes-dropped-wave.md)
 - [A renamed archive of hard links was taken for released files](moved-linked-archive-refused.md)
 - [An erasure in one table blocked every narrower table for good](narrower-table-blocked-for-good.md) (**left open**)
-- [A new cluster that had begun to answer could not lose a node](new-cluster-cannot-lose-a-node.md)
-- [A new leader waited only 15 s for a database](new-leader-cuts-outage-short.md)
 - [Workers on an older copy are believed while no node gets an answer from the real store](no-node-answers-from-the-real-store.md)
-- [Audits, and other jobs' gates, kept ending `offenders --all`](offenders-all-starved-by-other-job.md)
-- [`offenders` exited 0 with a part of the keys](offenders-drops-keys-exit-0.md)
-- [A check of an old certificate hid the loss of accepted rows](old-certificate-hides-loss-of-accepted-rows.md)
 - [A false pass of an earlier version got through the gate if the shard had been released](old-release-never-judged-again.md)
-- [An unfinished export stayed VERIFIED if an earlier version had released it](old-release-of-unfinished-export.md)
-- [An older bundle took a job that 0.7.0 had restored back to its abandoned archive](older-070-bundle-moves-job-back.md)
-- [An older bundle sent a job with only checks back to its old archive](older-bundle-moves-checked-job-back.md)
 - [One worker alone asked another job's store about replication](one-worker-asks-about-replication.md)
 - [One worker's view hid the replication of deletions](one-worker-hides-replication.md)
-- [Rows that 0.7.0 accepted beside an open erasure were not owed](open-erasure-hides-loss-after-upgrade.md)
-- [Any open erasure let the gate pass a top-up with erased rows](open-erasure-lets-erased-top-up-pass.md)
-- [An audit no longer counted an open erasure's rows](open-erasure-loses-its-count.md)
-- [A top-up brought back rows that an open erasure had taken before the upgrade](open-erasure-of-0.8.0-stops-nothing.md)
-- [A faithful migration was stopped by its own deletions](optional-column-stops-migration.md)
 - [A bad read by another table's gate put no archive in doubt](other-gates-read-casts-no-doubt.md)
-- [Another job's verdict voided a MISMATCH](other-job-voids-a-mismatch.md)
-- [Rot that looked like a mistake in a job file stopped no other job](other-jobs-failed-read-is-ignored.md)
-- [Another job's release hid the loss of a later file](other-jobs-release-hides-late-file.md)
-- [Another job's release kept a restore from following a move](other-release-hides-070-move.md)
 - [Another shard's unfinished batch contradicted a release](other-shards-batch-refuses-release.md)
-- [An erasure without its values failed sound archives, or closed early](overtaken-erasure-without-values.md)
-- [A default could be edited after an audit had passed with it](partly-failed-audit-fixes-no-default.md)
 - [An archive that was moved in part fails its audit (open)](partly-moved-archive-reports-loss.md)
-- [A paused leader wrote selected values after they had been swept](paused-leader-writes-values-late.md)
 - [A receipt named callers who had asked for no release](receipt-names-bystanders.md)
-- [A repeated release omitted a column that had been made uncompared since](receipt-omits-newly-uncompared-column.md)
 - [Counting again refused each finished shard](recount-refuses-finished-shard.md)
-- [A redaction stranded a checked top-up](redaction-strands-checked-top-up.md)
-- [A listing that was refused for lack of memory voided nothing](refused-listing-voids-nothing.md)
-- [A refused restore left no trace of the bundle's releases](refused-restore-forgets-bundle.md)
-- [One release before a restore leaves the bundle's shards no top-up (open)](release-before-restore-strands-top-up.md)
 - [Released keys were `extra` under another name for the key](released-keys-extra-under-other-key-name.md)
-- [A release of an unfinished export by 0.7.0 still passed](released-source-escapes-new-listing-rules.md)
 - [A run that releases skipped the test for a recovery](releasing-run-skips-recovery-test.md)
 - [A job that compared every column was refused for good](renamed-key-refused-for-good.md)
 - [Under another key, a renamed released folder was an archive](renamed-release-under-other-key.md)
-- [A migration that renamed the selected column freed every row](renaming-migration-frees-all-rows.md)
-- [A repair of one file scans its whole chunk again](repair-rescans-unchanged-files.md) (**left open**)
-- [An erasure that was repeated after its values were lost outlived its withdrawal](repeat-after-lost-values-outlives-withdrawal.md)
-- [One `cancel` counted twice](repeat-cancel-ends-later-run.md)
-- [A repeated `forget` removed a later job of the same name](repeat-forget-removes-new-job.md)
-- [The repeat of an `import` without a release was refused](repeat-of-empty-import-refused.md)
-- [One `restore` counted twice](repeat-restore-voids.md)
-- [One `verify` counted twice](repeat-verify-undoes-edit.md)
-- [A repeated request became a second act](repeated-act-is-a-new-act.md)
-- [A repeated erasure outlived its withdrawal](repeated-erase-outlives-withdrawal.md)
-- [A repeated acceptance hid the loss that the first had accepted](repeated-gone-hides-its-loss.md)
-- [A file that was replaced between two reads had a sound worker set aside](replaced-file-outvotes-worker.md)
-- [A restore after a check hid one loss, and invented another](restore-after-check-passes-loss.md)
 - [A restore took a certificate for another range for a later wave](restore-counts-other-range.md)
-- [A restore deleted the key index of checked rows](restore-deletes-key-index.md)
 - [A restore dropped a check that the release had never known](restore-drops-check-after-release.md) (**left open**)
-- [A restore ended the account of a certified shard that had left the map](restore-forgets-dropped-shard.md)
-- [A recovered ledger went on auditing the archive from before a move](restore-keeps-archive-before-move.md)
-- [A restore ignored the withdrawal of an erasure that the older ledger had closed](restore-misses-withdrawn-erasure.md)
-- [A restore sent a job back to an abandoned copy](restore-moves-job-back.md)
-- [A restore brought back remainders that later acts had removed](restore-revives-accepted-loss.md)
-- [A restore emptied the history of a job without an open release](restore-wipes-history.md)
-- [In a new ledger, a withdrawal spared a verdict that rested on the erasure](restored-generation-outlives-withdrawal.md)
-- [A job that was restored alone closed a shared erasure](restored-job-closes-shared-erasure.md)
-- [The cure for a stolen control disk went on with its hash key](restored-job-keeps-stolen-hash-key.md)
-- [Restored rows still needed a waiver after a top-up](restored-rows-need-waiver-after-top-up.md)
-- [Restored rows were not owed again after a top-up](restored-rows-not-owed-after-top-up.md)
-- [After `retire`, an erased tenant became owed again where 0.8.0 had refused](retire-lets-erased-tenant-return.md)
-- [`retire --shards` passed over a shard that the job lacks](retire-passes-over-absent-shard.md)
-- [Erased rows passed whenever their remainder was found first](returned-rows-hide-behind-a-remainder.md)
-- [A verdict took the id of a restored heir, and proved rows that it lacked](reused-generation-proves-lost-rows.md)
 - [Reusing a forgotten job's name ended the protection of its archive](reused-name-settles-forgotten-job.md)
-- [A passed audit outlived the revocation of a worker](revocation-spares-last-audit.md)
 - [A revoked worker's false result was certified again for a released shard](revocation-spares-released-source.md)
 - [Revoked keys of a source hid from an audit that the archive expires](revoked-source-keys-hide-expiry.md)
-- [The rollback witness misses two rollbacks](rollback-witness-gaps.md)
-- [A rolling audit took an earlier read for its own](rolling-audit-took-a-late-report.md)
-- [Nothing read the archive of a source that was deleted on a check](rot-behind-a-checked-source.md)
-- [Rot that a migration read as its source stopped no release](rot-read-as-a-source-is-ignored.md)
-- [An audit fetched a rotten file, and the gate stayed open](rot-seen-by-audit-stops-no-release.md) (**left open**)
-- [Rot that an S3 work store detected hung `verify`](rotten-scratch-hangs-verify.md)
 - [A reused file name hid a renamed source](same-name-hides-renamed-source.md)
-- [A scan from before a finding ended the doubt about a rotten file](scan-under-way-outlives-rot.md)
 - [On SeaweedFS a deleted archive file left its shard VERIFIED](seaweedfs-deleted-file-stays-verified.md)
-- [The second of two erasures closed before it had begun](second-erasure-closes-without-selector.md)
-- [A verdict was recorded although its second listing refused the shard](second-listing-refusal-ignored.md)
-- [A failed second read of a source stopped its worker for good](second-read-of-source-stops-worker.md)
-- [A repeated withdrawal made another job forget a closed erasure](second-withdrawal-undoes-closed-erasure.md)
-- [A selector stayed after one failed deletion](selector-outlives-failed-deletion.md)
-- [A shared erasure named one job, and counted the rows of all](shared-erasure-names-one-job.md)
 - [A short outage made `check` say that the shard fails](short-outage-fails-check.md)
-- [Tables in sibling folders shared an erasure, and months at the top did not](sibling-tables-share-erasure.md)
 - [A source that did not answer counted as empty](silent-source-counts-as-empty.md)
-- [An ordinary export was taken for a rewritten archive, and refused for good](similar-table-blocked-for-good.md) (**left open**)
-- [`skip` hid that every released row was gone](skip-hides-loss-of-released-rows.md)
-- [A file was printed although `skip` named it](skipped-file-is-printed-after-a-release.md)
-- [Some erased rows passed as late ones](some-erased-rows-pass-as-late-ones.md)
-- [A sound leader kept handing over while a job waited for another cause](sound-leader-hands-over.md)
-- [Checksum files made an export on S3 nine times slower to verify](source-markers-are-read-in-turn.md)
-- [An old count of deletable files let the last copy of lost rows go](stale-count-frees-lost-rows.md)
-- [A worker on a stale copy outran the one that should check it](stale-worker-outruns-the-real-store.md) (**left open**)
-- [A command waited for good on a full disk](state-full-disk-hangs.md)
-- [A status blamed another job's store](status-blames-other-jobs-store.md)
-- [The status showed a last copy as waiting for deletion](status-hides-what-the-ledger-knows.md)
-- [A stolen hash key left late rows no way out](stolen-key-strands-top-up.md)
 - [A file that came and went fails an audit](stray-file-fails-audit.md)
-- [A job with swapped sides lists a released key as `extra`](swapped-job-lists-released-key.md)
-- [A tenant that is not UTF-8 could not be named](tenant-not-utf8-cannot-be-named.md)
-- [A run never ended on a store that only throttles, or on a full disk](throttled-run-never-ends.md)
-- [A release owed the rows of an erasure that lacked its values](top-up-closes-erasure-without-values.md)
-- [A top-up lost hold of a release that an earlier erasure had shaped](top-up-loses-release-from-an-erasure.md)
-- [A withdrawal failed a top-up that had never needed the erasure](top-up-rests-on-unbegun-erasure.md)
 - [A `chmod` made a released file an archive file](touched-released-file-is-an-archive.md)
-- [A task that had to run alone waited for all other jobs](twice-lost-task-starves.md)
-- [An old bundle moved a job back to an abandoned copy](twice-moved-archive-moves-back.md)
-- [Two sound workers wait beside one that gets no answer](two-workers-wait-beside-a-silent-one.md)
-- [Undoing an edit ended a doubt without a read](undone-edit-forgets-bad-archive-file.md)
 - [A source that was not listed confirmed its release](unlisted-source-confirms-old-release.md)
 - [A backup became the archive without `--moved`](unmounted-home-looks-vacated.md) (**left open**)
-- [A bad sector in scratch hung `verify`](unreadable-scratch-hangs.md)
-- [An unsigned retired release displaced the signed one](unsigned-receipt-displaces-signed.md)
-- [The upgrade listed an erasure's rows while they were unmounted](upgrade-lists-unmounted-archive.md)
-- [A sound shard stayed PENDING for the size of its verdict](verdict-too-large-for-log.md)
 - [A waiver that named nothing later freed a last copy](waiver-covers-later-obligations.md)
 - [A waiver gave up last copies that no refusal had named](waiver-covers-unnamed-risk.md)
-- [A job of many shards and settings crashed `verify`](wide-job-crashes-verify.md)
 - [A wipe after a rename stopped the job's next release](wipe-after-move-stops-own-job.md)
-- [After a wipe, a job whose map had grown could not be bundled](wipe-cure-lacks-former-map.md)
 - [A lost manifest counted as proof that an archive had no twin of a released file](wiped-store-skips-twin-test.md)
 - [With its manifest lost, a renamed released folder was an archive](wiped-work-store-forgets-renamed-release.md)
-- [A withdrawal without workers denied its own act](withdraw-without-workers-denies-its-act.md)
-- [A withdrawal passed the loss of a late row that was certified during the erasure](withdrawal-drops-certified-late-row.md)
-- [A withdrawal made a running audit report a loss](withdrawal-fails-running-audit.md)
-- [A withdrawal let the rows of a closed erasure pass again](withdrawal-revives-outdated-remainder.md) (**left open**)
-- [Withdrawing one erasure undid a later one](withdrawal-undoes-closed-erasure.md)
-- [A withdrawal owes a value again that a second redaction has covered (open)](withdrawal-undoes-second-redaction.md)
 - [Certified rows that are withdrawn on purpose keep a shard refused](withdrawn-late-file-sticks.md)
-- [A withdrawn redaction stranded the deletion of its rows](withdrawn-redaction-strands-deletion.md)
 - [Workers on one older copy were believed during a later outage of the real store](workers-believed-in-a-later-outage.md)
+
+## `control.custody.run`
+
+- [After an erasure, other tables of the same columns get no list of `extra` keys](erasure-refuses-other-archives.md)
+- [Released keys were `extra` in a rewritten copy of the archive](k5-rewritten-copy-lists-released-keys.md) (**left open**)
+- [A wipe of the work store in mid-deletion stopped the rest from being printed](known-k16-wipe-mid-deletion.md) (**left open**)
+- [No manifest is removed after a restore](known-k35-manifests-stay.md) (**left open**)
+- [A refusal advised deleting from an earlier list](lost-manifest-advises-old-list.md)
+- [Misplaced rows were listed without saying that the archive lacks them](misplaced-without-archive-copy.md)
+- [Under the highest cap, some misplaced rows had no `archiveCopy`](misplaced-without-copy-at-high-cap.md)
+- [Another job's verdict voided a MISMATCH](other-job-voids-a-mismatch.md)
+
+## `control.listing`
+
+- [An audit passed an archive that had become part of a table](audit-passes-converted-table.md)
+- [A finding missed an archive that lay inside the finder's](bad-file-not-passed-to-nested-archive.md)
+- [Jobs with slow listings stopped sharing their archive's](busy-jobs-share-no-listing.md)
+- [A damaged file of a live archive was blamed on the writers](damaged-live-file-loops-audit.md)
+- [A failed read was forgotten if its worker died first](finding-dies-with-worker.md)
+- [A failed read was dropped with its job](forgotten-job-drops-noted-finding.md)
+- [A finding missed a job that reached the file under another path](k6-bad-file-under-another-path.md)
+- [A cut-off worker's late scan overruled a later finding of damage](late-report-overrules-damage.md)
+- [A live job passed a later wave on a scan that another job had contradicted](live-job-ignores-rot-before-its-verdict.md)
+- [Rot that looked like a mistake in a job file stopped no other job](other-jobs-failed-read-is-ignored.md)
+- [A listing that was refused for lack of memory voided nothing](refused-listing-voids-nothing.md)
+- [A rolling audit took an earlier read for its own](rolling-audit-took-a-late-report.md)
+- [Rot that a migration read as its source stopped no release](rot-read-as-a-source-is-ignored.md)
+- [An audit fetched a rotten file, and the gate stayed open](rot-seen-by-audit-stops-no-release.md) (**left open**)
+- [A scan from before a finding ended the doubt about a rotten file](scan-under-way-outlives-rot.md)
+- [A verdict was recorded although its second listing refused the shard](second-listing-refusal-ignored.md)
+- [A failed second read of a source stopped its worker for good](second-read-of-source-stops-worker.md)
+- [Undoing an edit ended a doubt without a read](undone-edit-forgets-bad-archive-file.md)
+
+## `control.offenders`
+
+- [A list of keys that had ended held up all gates](ended-list-holds-gates.md)
+- [After one loss of scratch, `offenders --all` kept giving up](lost-scratch-stops-full-list.md)
+- [Audits, and other jobs' gates, kept ending `offenders --all`](offenders-all-starved-by-other-job.md)
+
+## `control.operator`
+
+- [An acceptance lost its shard's tally, or another tenant's verified rows](acceptance-drops-tally-and-late-rows.md)
+- [Accepting one tenant failed the late rows of another](acceptance-forgets-top-up.md)
+- [An audit passed the loss of accepted late rows](accepted-late-rows-unowed.md)
+- [An erasure without its values closed over a checked late row](checked-late-row-outlives-erasure.md)
+- [Rows with a dropped column were not found after a rewrite](dropped-column-in-other-units.md)
+- [An export with an accepted late row brought erased rows back](former-remainder-readmits-erased-rows.md)
+- [The gate counted a copy that the job had left](gate-counts-abandoned-copy.md)
+- [Owed rows did not follow a move while their source differed](home-stays-while-sides-differ.md)
+- [Erased rows passed whenever their remainder was found first](returned-rows-hide-behind-a-remainder.md)
+- [A job with swapped sides lists a released key as `extra`](swapped-job-lists-released-key.md)
+- [A top-up lost hold of a release that an earlier erasure had shaped](top-up-loses-release-from-an-erasure.md)
+- [A withdrawal failed a top-up that had never needed the erasure](top-up-rests-on-unbegun-erasure.md)
+- [A withdrawal let the rows of a closed erasure pass again](withdrawal-revives-outdated-remainder.md) (**left open**)
+- [A withdrawal owes a value again that a second redaction has covered (open)](withdrawal-undoes-second-redaction.md)
+
+## `control.places`
+
+- [A doubt about a bucket's rules hid the rule that deleted the archive](doubt-hides-known-expiry.md)
+- [A new cluster that had begun to answer could not lose a node](new-cluster-cannot-lose-a-node.md)
+- [A sound leader kept handing over while a job waited for another cause](sound-leader-hands-over.md)
+- [Checksum files made an export on S3 nine times slower to verify](source-markers-are-read-in-turn.md)
+- [A worker on a stale copy outran the one that should check it](stale-worker-outruns-the-real-store.md) (**left open**)
+- [Two sound workers wait beside one that gets no answer](two-workers-wait-beside-a-silent-one.md)
 - [Workers kept writing to a work store that had been moved](workers-keep-old-work-store.md)
-- [Rolling audits went by wrong times](wrong-times-of-reads.md)
 
 ## `control.runtime`
 
+- [A large bundle could be neither restored nor audited](big-bundle-unusable.md)
+- [An alarm advised `verify` after that `verify`](blank-alarm-outlives-verify.md)
+- [Counts by column covered only the listed keys](column-totals-cover-listed-keys-only.md)
 - [An interrupted `erase` kept every gate waiting](dead-erase-stalls-all-gates.md)
 - [A gate can starve if each of its repeats reads for over five minutes](slow-gate-starves.md)
+- [The status showed a last copy as waiting for deletion](status-hides-what-the-ledger-knows.md)
+- [A sound shard stayed PENDING for the size of its verdict](verdict-too-large-for-log.md)
 - [A command that waited for another said nothing](waiting-command-says-nothing.md)
+- [A job of many shards and settings crashed `verify`](wide-job-crashes-verify.md)
 
 ## `control.schedule`
 
+- [A busy second worker made a sound gate exit with 3](busy-second-worker-refuses-gate.md)
 - [The drill-down of 1,000 workers could stall the leader](drill-down-stalls-a-large-fleet.md)
+- [A file that stopped workers in its fetch got a sound one refused](fetch-blames-the-file-before.md)
+- [A gate gave up before a sound table had had its turn](locked-tables-crowd-out-others.md)
+- [Locked tables kept all of a server's connections](locked-tables-hold-all-connections.md)
+- [A lost worker's slice waited for two leases in a row](lost-slice-waits-for-two-leases.md)
+- [A new leader waited only 15 s for a database](new-leader-cuts-outage-short.md)
+- [A file that was replaced between two reads had a sound worker set aside](replaced-file-outvotes-worker.md)
+- [A run never ended on a store that only throttles, or on a full disk](throttled-run-never-ends.md)
+- [A task that had to run alone waited for all other jobs](twice-lost-task-starves.md)
+
+## `control.service`
+
+- [Each repair made the leader read every root](dropped-tally-read-every-root.md)
+
+## `control.tasks`
+
+- [An outage ended a run if the leader itself had to read just then](leader-read-ends-run-in-outage.md)
+- [One listing exhausts the heap of a control node](listing-fills-heap.md)
+
+## `control.verify`
+
+- [`status --json` printed VERIFIED and exited 1](json-and-exit-status-differ.md)
+- [One misread bit passed a shard](k01-misread-bit-passes.md)
+- [A source file that was changed through a memory map was released](k10-mapped-write-keeps-version.md)
+- [A manifest held the SHA-256 of a misread](k11-wrong-sha256-in-manifest.md)
+- [Two different misreads in a row refused a sound file](k41-two-flips-refuse.md)
+- [A run ended with the refusal of a file that was gone](live-refusal-outlasts-its-file.md)
+- [`manifest --out` exported another job file's certificates](manifest-out-exports-other-job.md)
+- [A file whose rows span thousands of shards exhausts the heap](many-shards-exhaust-heap.md)
+- [`offenders` exited 0 with a part of the keys](offenders-drops-keys-exit-0.md)
+- [An unfinished export stayed VERIFIED if an earlier version had released it](old-release-of-unfinished-export.md)
+- [A repair of one file scans its whole chunk again](repair-rescans-unchanged-files.md) (**left open**)
+- [Rot that an S3 work store detected hung `verify`](rotten-scratch-hangs-verify.md)
+- [A bad sector in scratch hung `verify`](unreadable-scratch-hangs.md)
 
 ## `evidence`
 
