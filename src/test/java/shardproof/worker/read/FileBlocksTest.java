@@ -111,16 +111,20 @@ class FileBlocksTest {
             }
             return method.getName().equals("withProfiles") ? self : null;
         });
+        return new FileBlocks(
+                context(store, folder),
+                new StoredFile(path, size, "1", true),
+                BlockChecksums.of(bytes)::match,
+                false);
+    }
+
+    static TaskContext context(Store store, Path folder) {
         var sources = List.of(new Job.Source("/source/", null, null));
         var columns = List.of(new Column("id", ColumnType.INT));
         Job job = new Job("notes", columns, List.of("id"), "id", null, sources, "/archive/", 10);
         String key = Base64.getEncoder().encodeToString(new byte[RowScanner.HASH_KEY_BYTES]);
         var context = new Reply.Context(new JobContext("id", job, key), "", folder + "/");
-        return new FileBlocks(
-                new TaskContext(context, store, folder, 1, 512 << 20),
-                new StoredFile(path, size, "1", true),
-                BlockChecksums.of(bytes)::match,
-                false);
+        return new TaskContext(context, store, folder, 1, 512 << 20);
     }
 
     private void read(long offset, MemorySegment into) {
