@@ -35,7 +35,8 @@ final class PublicKeyPem {
                     .orElseThrow(() ->
                             new BadEvidenceException("the public key is not in PEM form (" + Pem.begin(LABEL) + ")"));
             return KeyFactory.getInstance(SigningKey.ALGORITHM).generatePublic(new X509EncodedKeySpec(der));
-        } catch (GeneralSecurityException | IllegalArgumentException e) {
+        } catch (GeneralSecurityException | IllegalArgumentException | IndexOutOfBoundsException e) {
+            // The JDK throws the last for a key without any bits.
             throw new BadEvidenceException("the public key is not an Ed25519 key");
         }
     }

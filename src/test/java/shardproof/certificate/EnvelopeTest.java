@@ -8,6 +8,7 @@ import java.security.KeyFactory;
 import java.security.Signature;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -162,10 +163,30 @@ class EnvelopeTest {
     }
 
     @Test
+    void aKeyOfAnotherLengthIsNoKey() {
+        for (int bytes : List.of(0, 31, 33)) {
+            String der = "30%02x300506032b657003%02x00".formatted(10 + bytes, 1 + bytes) + "01".repeat(bytes);
+            assertThatThrownBy(() -> Envelope.requireKeys(PublicKeyPem.encode(HexFormat.of().parseHex(der))))
+                    .isInstanceOf(BadEvidenceException.class)
+                    .hasMessageContaining("not an Ed25519 key");
+        }
+    }
+
+    /** The JDK takes the neutral point for a key, and with it this signature for any statement. */
+    @Test
+    void aKeyThatNobodyHoldsOpensNothing() {
+        byte[] neutral = HexFormat.of().parseHex("302a300506032b657003210001" + "00".repeat(31));
+        byte[] signature = HexFormat.of().parseHex("01" + "00".repeat(63));
+
+        assertThatThrownBy(() -> Envelope.open(Envelope.text(new byte[1], neutral, signature), PublicKeyPem.encode(neutral)))
+                .isInstanceOf(BadEvidenceException.class);
+    }
+
+    @Test
     void aReceiptOrALaterVersionIsNoCertificate() {
         assertThatThrownBy(() -> Certificate.parse(receipt())).hasMessageContaining("not a certificate");
-        assertThatThrownBy(() -> Certificate.parse(CERTIFICATE.statement().replace("certificate:v1", "certificate:v4")))
-                .hasMessageContaining("certificate:v4");
+        assertThatThrownBy(() -> Certificate.parse(CERTIFICATE.statement().replace("certificate:v1", "certificate:v5")))
+                .hasMessageContaining("certificate:v5");
     }
 
     private static String receipt() throws BadEvidenceException {
