@@ -35,6 +35,7 @@ class ReleaseArchiveTest {
         }
         String licences = Files.readString(home.resolve("THIRD-PARTY.txt"));
         assertThat(licences).contains("LGPL").doesNotContain("hadoop-client", "junit");
+        assertThat(licences).contains(":bcprov-", "The Legion of the Bouncy Castle", "Permission is hereby granted");
         assertThat(home.resolve("lib").toFile().list())
                 .filteredOn(name -> name.endsWith(".jar") && !name.equals("shardproof.jar"))
                 .isNotEmpty()
