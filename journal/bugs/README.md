@@ -3,6 +3,10 @@
 `python3 tools/journal/bug_index.py` writes this index. A note stands under the package of the first test that it names.
 Notes are not rewritten, so **left open** tells how the bug stood then. The [known issues](../../docs/known-issues.md) are those of today.
 
+## `certificate`
+
+- [A public key without any bits crashed the command](empty-public-key-crashes.md)
+
 ## `cli`
 
 - [A half-deleted shard was told to finish the deletion although the archive had lost rows](advice-finishes-deletion-of-the-last-copy.md)
@@ -14,6 +18,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [An audit reported an old MISMATCH about a late source file](audit-reports-stale-source-verdict.md)
 - [An audit uses the kept map](audit-uses-kept-map.md)
 - [`BASH_ENV` could undo the launcher's locale](bash-env-undoes-locale.md)
+- [The release archive lost the text of Bouncy Castle's licence](bouncy-castle-licence-left-out.md)
 - [A bundle knew nothing of a shard that was only checked](bundle-audit-passes-checked-shard.md) (**left open**)
 - [`cancel` did not reach an audit of a moved archive](cancel-misses-moved-audit.md)
 - [The manual let a passed `check` delete files with rows outside the range](check-permits-rows-outside-range.md)
@@ -406,6 +411,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A gateway to another job's released files passed under `separate-copy`](gateway-to-released-files-on-assumption.md)
 - [A gateway was missed if its files had come by `tar`](gateway-whole-second-files.md)
 - [A gateway that shows whole seconds passed under `separate-copy`](gateway-with-whole-seconds.md)
+- [Each gate that was given up kept two threads until the outage ended](given-up-gates-keep-threads.md)
 - [An added optional column passed for NULL, though released folders held it](half-deleted-rows-never-compared.md)
 - [One hung look keeps later workers from the job](hung-look-blocks-later-workers.md)
 - [A folder passed as its own archive behind a server](k03-folder-served-over-s3.md)

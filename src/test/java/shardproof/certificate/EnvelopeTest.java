@@ -166,7 +166,8 @@ class EnvelopeTest {
     void aKeyOfAnotherLengthIsNoKey() {
         for (int bytes : List.of(0, 31, 33)) {
             String der = "30%02x300506032b657003%02x00".formatted(10 + bytes, 1 + bytes) + "01".repeat(bytes);
-            assertThatThrownBy(() -> Envelope.requireKeys(PublicKeyPem.encode(HexFormat.of().parseHex(der))))
+            assertThatThrownBy(() -> Envelope.requireKeys(
+                            PublicKeyPem.encode(HexFormat.of().parseHex(der))))
                     .isInstanceOf(BadEvidenceException.class)
                     .hasMessageContaining("not an Ed25519 key");
         }
@@ -178,7 +179,8 @@ class EnvelopeTest {
         byte[] neutral = HexFormat.of().parseHex("302a300506032b657003210001" + "00".repeat(31));
         byte[] signature = HexFormat.of().parseHex("01" + "00".repeat(63));
 
-        assertThatThrownBy(() -> Envelope.open(Envelope.text(new byte[1], neutral, signature), PublicKeyPem.encode(neutral)))
+        assertThatThrownBy(() ->
+                        Envelope.open(Envelope.text(new byte[1], neutral, signature), PublicKeyPem.encode(neutral)))
                 .isInstanceOf(BadEvidenceException.class);
     }
 

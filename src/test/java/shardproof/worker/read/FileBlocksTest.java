@@ -112,10 +112,7 @@ class FileBlocksTest {
             return method.getName().equals("withProfiles") ? self : null;
         });
         return new FileBlocks(
-                context(store, folder),
-                new StoredFile(path, size, "1", true),
-                BlockChecksums.of(bytes)::match,
-                false);
+                context(store, folder), new StoredFile(path, size, "1", true), BlockChecksums.of(bytes)::match, false);
     }
 
     static TaskContext context(Store store, Path folder) {

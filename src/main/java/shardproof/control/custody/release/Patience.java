@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Caller;
 import shardproof.api.UnavailableException;
+import shardproof.control.runtime.Procedures;
 import shardproof.control.tasks.Session;
 
 /**
@@ -21,6 +22,10 @@ final class Patience {
 
     private final Session session;
     private final Caller caller;
+
+    /** Fails once the caller has left, or has been told that there is no answer. */
+    private final CompletableFuture<Void> unanswered = new CompletableFuture<>();
+
     private int secondsWithoutWorkers;
     private @Nullable UnavailableException givenUp;
     private Predicate<String> leaveBehind = _ -> false;
@@ -35,7 +40,17 @@ final class Patience {
     }
 
     <T> CompletableFuture<T> watch(CompletableFuture<T> work) {
-        return watch(work, 1);
+        return watch(work, 1).whenComplete((_, failure) -> {
+            if (failure != null) {
+                unanswered.completeExceptionally(failure);
+            }
+        });
+    }
+
+    /** Waits for a step only until the check is given up. Otherwise each such check would keep its threads until an outage ends. */
+    <T> T await(CompletableFuture<T> step) {
+        Procedures.await(CompletableFuture.anyOf(step, unanswered));
+        return step.resultNow();
     }
 
     /** {@code step} gets the cause of a standstill first, and returns whether it has dropped the work that was held up. */
@@ -64,7 +79,7 @@ final class Patience {
                     }
                     String stuck = session.scheduler.stuck(session.job.name(), second * TICKS_PER_SECOND, STUCK_TICKS);
                     if (stuck != null && leaveBehind.test(stuck)) {
-                        return watch(work);
+                        return watch(work, 1);
                     }
                     if (stuck != null) {
                         giveUp("the workers cannot go on: " + stuck);

@@ -126,17 +126,18 @@ public final class ReleaseCheck {
     }
 
     private Reply.Checked check() {
-        await(FormerActs.recallDoubts(session));
+        patience.await(FormerActs.recallDoubts(session));
         compareDatabases();
-        await(session.checks.after(session.environment.procedures().run(this::beforeListing)));
+        patience.await(session.checks.after(session.environment.procedures().run(this::beforeListing)));
         patience.require();
 
-        ListingSnapshot listing = await(new ListingStep(candidates, detector).list());
+        ListingSnapshot listing = patience.await(new ListingStep(candidates, detector).list());
         inspectFolder(listing);
         if (request.release()) {
-            await(deletable.find(
+            patience.await(deletable.find(
                     passing(listing.state()).stream().map(Request.Claim::shard).toList(), listing));
         }
+        // What follows a record is finished even if the caller has left.
         await(custody.record(listing, this::grantable));
         await(GateTallies.keep(session, candidates.shards()));
         await(databases.forgetSlices());
@@ -150,20 +151,20 @@ public final class ReleaseCheck {
                 .filter(claim -> candidates.shards().contains(claim.shard()) && databases.concerns(claim.shard()))
                 .toList();
         if (!claims.isEmpty()) {
-            await(detector.admitWorkers());
+            patience.await(detector.admitWorkers());
             List<Integer> shards = await(session.offLoop(() -> claims.stream()
                     .filter(claim -> presented(claim, state) == null)
                     .map(Request.Claim::shard)
                     .distinct()
                     .toList()));
-            await(databases.compare(shards));
+            patience.await(databases.compare(shards));
         }
     }
 
     private void beforeListing() {
-        await(detector.admitWorkers());
-        await(manifests.replaceLostPages());
-        await(CompletableFuture.allOf(
+        patience.await(detector.admitWorkers());
+        patience.await(manifests.replaceLostPages());
+        patience.await(CompletableFuture.allOf(
                 manifests.inspect(),
                 custody.inspect().thenCompose(tested -> custody.prepareMoves()),
                 confirmSources(),
@@ -197,7 +198,7 @@ public final class ReleaseCheck {
             return;
         }
         try {
-            await(ArchiveFolder.objections(session, listing)).forEach(candidates::objectToAll);
+            patience.await(ArchiveFolder.objections(session, listing)).forEach(candidates::objectToAll);
         } catch (TaskFailedException failure) {
             if (failure.trouble() instanceof Result.Lost lost && attempt < MAX_ATTEMPTS) {
                 await(session.forgetObjects(Set.copyOf(lost.names())));

@@ -12,14 +12,18 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import shardproof.api.Api;
+import shardproof.api.Caller;
 import shardproof.api.Event;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
@@ -32,6 +36,7 @@ import shardproof.control.ControlService;
 import shardproof.control.DirectApi;
 import shardproof.control.OnSite;
 import shardproof.control.WatchedStore.Moment;
+import shardproof.control.runtime.Procedures;
 import shardproof.ledger.Command;
 import shardproof.ledger.Ledger;
 import shardproof.log.Log;
@@ -42,6 +47,9 @@ import shardproof.worker.Worker;
 /** The gate while the ledger, a store or the workers fail it. */
 class GateFaultsTest extends OnSite {
     private final Ledger ledger = new Ledger();
+
+    /** The leader's threads inherit it, which tells them from those of other tests. */
+    private final ThreadGroup leaders = new ThreadGroup("leader");
 
     private volatile boolean dropsListings;
     private volatile boolean licensesByCounts;
@@ -70,7 +78,10 @@ class GateFaultsTest extends OnSite {
                 return CompletableFuture.completedFuture(null);
             }
         };
-        control = ControlService.start(ledger, log, site.store, site.path("work") + "/", Duration.ZERO);
+        control = CompletableFuture.supplyAsync(
+                        () -> ControlService.start(ledger, log, site.store, site.path("work") + "/", Duration.ZERO),
+                        Thread.ofPlatform().group(leaders)::start)
+                .join();
         api = new DirectApi(control, request -> request);
         startWorker();
         site.use(api);
@@ -141,6 +152,23 @@ class GateFaultsTest extends OnSite {
     }
 
     @Test
+    void aGateThatIsGivenUpKeepsNoThread() throws InterruptedException {
+        worker.close();
+        var left = new AtomicBoolean();
+        var check = new Request.Check(site.job(), List.of(new Request.Claim(0, null, null)), true);
+        var answer = control.handle(new Caller("operator", left::get), check);
+        awaitProcedures(true);
+
+        left.set(true);
+
+        assertThatThrownBy(answer::join).hasCauseInstanceOf(UnavailableException.class);
+        awaitProcedures(false);
+        startWorker();
+        assertThat(site.release(1, null).code()).isNull();
+        assertThat(site.history(0)).map(Event::what).containsExactly("VERIFIED");
+    }
+
+    @Test
     void aLaterReleaseWithTheDatabasesCountGetsAReceiptThatSaysSo() throws BadEvidenceException {
         site.release(0, null);
 
@@ -184,6 +212,20 @@ class GateFaultsTest extends OnSite {
         assertThat(site.release(1, null).code()).isNull();
         assertThat(site.check(0, null).code()).isNull();
         assertThat(site.history(0)).map(Event::what).containsExactly("VERIFIED");
+    }
+
+    private void awaitProcedures(boolean any) throws InterruptedException {
+        for (int looks = 0; looks < 600 && hasProcedures() != any; looks++) {
+            Thread.sleep(50);
+        }
+        assertThat(hasProcedures()).as("a procedure holds a thread").isEqualTo(any);
+    }
+
+    private boolean hasProcedures() {
+        Thread[] threads = new Thread[100];
+        return Arrays.stream(threads, 0, leaders.enumerate(threads))
+                .flatMap(thread -> Arrays.stream(thread.getStackTrace()))
+                .anyMatch(frame -> frame.getClassName().startsWith(Procedures.class.getName()));
     }
 
     private void startWorker() {
