@@ -61,6 +61,11 @@ public record CsvDialect(
 
     /** Whether a side's files say nothing of their columns, so that it could read any table's files as its own. */
     public static boolean lacksHeader(SideSettings side) {
-        return side.csv() != null && !side.csv().header;
+        return !fieldsOf(side).isEmpty();
+    }
+
+    /** Empty for files that name their own columns. */
+    static List<String> fieldsOf(SideSettings side) {
+        return side.csv() == null ? List.of() : side.csv().fields;
     }
 }

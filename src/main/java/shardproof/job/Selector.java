@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +74,10 @@ public record Selector(
 
     /** The same for a job's archive: each column that the job compares is read with that job's names, unit, NULL and default. */
     public Selector in(Job job) {
+        return withFieldsOf(job).readBy(job);
+    }
+
+    private Selector readBy(Job job) {
         List<Column> read = new ArrayList<>();
         List<String> mayLack = new ArrayList<>();
         SideSettings side = SideSettings.NONE;
@@ -152,14 +158,36 @@ public record Selector(
      * not compare one that needs a unit or a text for NULL or may be absent, unless the operator vouches for that job by naming it.
      */
     public boolean appliesTo(Job job) {
+        Selector local = withFieldsOf(job);
         return named.isEmpty()
                 || named.contains(job.name())
-                || selection.selectsBy().stream()
-                        .allMatch(own -> counterpart(column(own), job).isPresent()
-                                || (!settings.units().containsKey(own)
-                                        && !settings.nulls().containsKey(own)
-                                        && storedAs(own, job).findAny().isEmpty()
-                                        && !mayBeRenamed(own, job)));
+                || selection.selectsBy().stream().allMatch(own -> local.isKnownIn(job, own));
+    }
+
+    private boolean isKnownIn(Job job, String own) {
+        return counterpart(column(own), job).isPresent()
+                || (!settings.units().containsKey(own)
+                        && !settings.nulls().containsKey(own)
+                        && storedAs(own, job).findAny().isEmpty()
+                        && !mayBeRenamed(own, job));
+    }
+
+    /** A file without a header stores no names. Each job that reads it has its own, so only their places correspond. */
+    private Selector withFieldsOf(Job job) {
+        List<String> fields = CsvDialect.fieldsOf(settings);
+        List<String> theirs = CsvDialect.fieldsOf(job.archiveSettings());
+        if (!sharing.contains(job.name()) || fields.equals(theirs) || fields.size() != theirs.size()) {
+            return this;
+        }
+        Map<String, List<String>> names = new HashMap<>(settings.names());
+        for (String own : Column.names(columns)) {
+            int place = Iterables.indexOf(fields, settings.namesInFiles(own)::contains);
+            if (place >= 0) {
+                names.put(own, List.of(theirs.get(place)));
+            }
+        }
+        SideSettings side = SideSettings.NONE.withColumns(names, settings.units(), settings.nulls());
+        return new Selector(selection, columns, optional, side, salt, named, sharing, folders, byRange);
     }
 
     /** Files that hold the column under another name would give its default or NULL in every row. */
