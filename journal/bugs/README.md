@@ -27,6 +27,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [An archive partitioned by a column named `shard` could not be described](column-named-shard.md)
 - [Of two bundles with one name, one was lost](concurrent-bundles-overwrite.md)
 - [A key with a control character stopped the deletion of its batch](control-character-stops-deletion.md)
+- [Three reasons for refusing CSV quoted a row, or gave advice that could not work](csv-reasons-mislead.md)
 - [An export that died before its first file passed](dead-batch-without-files.md)
 - [The licensed DELETE named the job's column, not the database's](delete-condition-names-wrong-column.md)
 - [`delete-released` deleted a mirror's files](delete-released-follows-other-settings.md) (**left open**)
@@ -34,6 +35,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [Doubts of 0.7.0 only warned, and stopped no other job's gate](doubted-rows-count-as-proved.md)
 - [An interrupt in a command's first moments was lost](early-interrupt-is-lost.md)
 - [An export that died before the first file of a batch passed](empty-batch-passes.md)
+- [An erasure selected another field in a job that named headerless CSV differently](erasure-selects-another-field-of-headerless-csv.md)
 - [The walk-through's pipeline aborted once as it ended](example-pipeline-aborts-at-exit.md)
 - [`explain` failed beside a row outside the range](explain-fails-beside-wider-row.md)
 - [`explain` counted a row outside the range among the copies of a key](explain-lists-copy-outside-range.md)
@@ -60,7 +62,9 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [`init` dropped a folder's label if many values were empty](init-drops-label-of-empty-value.md)
 - [`init` gave two jobs one name](init-gives-two-jobs-one-name.md)
 - [On a full disk, `init` and `credentials` left files that were in the way](init-leaves-cut-job-file.md)
+- [`init` drafted `string` for a `bytea` column of CSV](init-misses-bytes-in-csv.md)
 - [`init` took the archive's type for text of which it had sampled only NULLs](init-null-sample-takes-archive-type.md)
+- [`init` took a row of only text for a header](init-takes-row-of-text-for-header.md)
 - [`init` typed text as a bool, uuid or date on a sample alone](init-text-drafted-as-bool-uuid-date.md)
 - [`init` drafts a type that loses what its sample does not show](init-unsampled-offset-lost.md)
 - [`init` took version numbers for decimals](init-versions-as-decimal.md)

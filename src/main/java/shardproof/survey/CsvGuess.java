@@ -2,6 +2,7 @@ package shardproof.survey;
 
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -51,6 +52,28 @@ final class CsvGuess {
                 .filter(csv -> !csv.nullText().isEmpty())
                 .findFirst()
                 .orElse(found.getFirst());
+    }
+
+    /**
+     * A row of only text looks like a header. It is none if the other side has none of its fields as a name, but one as a
+     * value, or if another file's first line has none of them either.
+     */
+    static Optional<CsvDialect> withoutFalseHeader(
+            @Nullable CsvDialect csv, List<Excerpt> files, List<Excerpt> otherSide) {
+        if (csv == null || !csv.header()) {
+            return Optional.empty();
+        }
+        Set<String> first = files.getFirst().columns().keySet();
+        Set<String> values = TypeGuess.values(otherSide.stream().flatMap(file -> file.columns().values().stream()));
+        boolean isRow = Collections.disjoint(Excerpt.names(files), Excerpt.names(otherSide))
+                && (!Collections.disjoint(first, values)
+                        || files.stream()
+                                .anyMatch(file -> !file.columns().isEmpty()
+                                        && Collections.disjoint(
+                                                first, file.columns().keySet())));
+        return isRow && !first.isEmpty()
+                ? Optional.of(CsvSniffer.byPlaces(csv.delimiter(), csv.nullText(), first.size()))
+                : Optional.empty();
     }
 
     static FileFormat formatOf(@Nullable CsvDialect csv, StoredFile file) {

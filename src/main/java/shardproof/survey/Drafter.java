@@ -61,7 +61,11 @@ public final class Drafter {
             @Nullable TableSettings table,
             @Nullable CsvDialect csv) {
         Side withFields(Map<String, String> names) {
-            return new Side(top, listed, data, skip, table, CsvGuess.renamed(csv, names));
+            return withCsv(CsvGuess.renamed(csv, names));
+        }
+
+        Side withCsv(@Nullable CsvDialect other) {
+            return new Side(top, listed, data, skip, table, other);
         }
     }
 
@@ -121,6 +125,15 @@ public final class Drafter {
         Optional<RdsTables> rds = RdsTables.find(source.top(), source.listed(), source.data());
         List<Entry> table = rds.isPresent() ? chooseTable(rds.get(), archived) : source.data();
         List<Excerpt> sourceFiles = read(source, table, Excerpt::of);
+        Optional<CsvDialect> bare = CsvGuess.withoutFalseHeader(listedArchive.csv(), archived, sourceFiles);
+        if (bare.isPresent()) {
+            Side again = listedArchive.withCsv(bare.get());
+            return guess(listedSource, again, read(again, again.data(), Excerpt::of));
+        }
+        bare = CsvGuess.withoutFalseHeader(source.csv(), sourceFiles, archived);
+        if (bare.isPresent()) {
+            return guess(listedSource.withCsv(bare.get()), listedArchive, archived);
+        }
         Map<String, String> fields = CsvGuess.namesFrom(sourceFiles, listedArchive.csv());
         Side archive = listedArchive.withFields(fields);
         List<Excerpt> archiveFiles =
@@ -283,7 +296,7 @@ public final class Drafter {
                 .toList();
         if (!names.isEmpty()) {
             warnings.add(
-                    "The source holds %s as text. The proposed types fit the sample, but would ignore the zeros and offsets of other rows. Use each one only if the database's column has that type."
+                    "The source holds %s as text, so the draft says string, which only an archive of text can match. Use each proposed type if the database's column has it. In a column of text, it would take 1.50 for 1.5, or ignore an offset from UTC."
                             .formatted(names));
         }
     }

@@ -231,7 +231,10 @@ public final class Planner {
                 .filter(Objects::nonNull)
                 .toList();
         if (counts.size() < shards.size()) {
-            notes.add("Without source.rows, an export that lacks rows of the database cannot be noticed.");
+            boolean compared =
+                    shards.stream().allMatch(shard -> job.sources().get(shard).database() != null);
+            notes.add("Without source.rows, an export that lacks rows of the database "
+                    + (compared ? "is noticed only by a check or a release." : "cannot be noticed."));
             return side;
         }
         long counted = counts.stream().mapToLong(Long::longValue).sum();

@@ -273,6 +273,104 @@ class CsvJobsTest {
         assertThat(site.outcome()).isEqualTo("VERIFIED");
     }
 
+    /** Both jobs read the archive's second field, which the first calls a. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            id | b: string, a: string
+            k | c: string, d: string
+            """)
+    void anErasureSelectsTheSameFieldUnderAnotherJobsNames(String key, String columns) throws IOException {
+        String bare = ", csv: {header: false}";
+        write("src/a.csv", "1,x,y\n2,y,x\n");
+        write("later/a.csv", "11,x,y\n12,y,x\n");
+        write("arc/a.csv.gz", "1,x,y\n2,y,x\n11,x,y\n12,y,x\n");
+        site.describe("a: string, b: string", SOURCE + bare, ARCHIVE + bare, "range: {column: id, before: 10}");
+        Path later = Files.writeString(root.resolve("later.yaml"), """
+                name: later
+                columns: {%1$s: int, %2$s}
+                key: [%1$s]
+                range: {column: %1$s, from: 10}
+                source: {path: later/, format: csv, rows: 2%3$s}
+                archive: {%4$s%3$s}
+                """.formatted(key, columns, bare, ARCHIVE));
+        site.run("verify", site.job(), "--release", "--shards", 0).expect(0);
+        site.run("verify", later, "--release", "--shards", 0).expect(0);
+        Files.delete(root.resolve("src/a.csv"));
+        Files.delete(root.resolve("later/a.csv"));
+        write("left.csv", "a\nx\n");
+        site.run("erase", site.job(), "--match", root.resolve("left.csv"), "--reason", "asked")
+                .expect(0);
+
+        write("arc/a.csv.gz", "1,x,y\n2,y,x\n11,x,y\n");
+        site.run("audit", later).expect(1);
+        write("arc/a.csv.gz", "2,y,x\n12,y,x\n");
+        site.run("audit", later).expect(0);
+        site.run("audit", site.job()).expect(0);
+        write("arc/a.csv.gz", "2,y,x\n11,x,y\n12,y,x\n");
+        site.run("audit", later).expect(1);
+    }
+
+    @Test
+    void aFirstRowIsNotQuotedEvenIfEveryColumnIsOptional() throws IOException {
+        write("src/a.csv", "secret,hidden\nx,y\n");
+        write("all/db=0/a.csv", "a,b\nx,y\n");
+        Files.writeString(site.job(), """
+                name: j
+                columns: {db: int, a: string, b: string}
+                key: [db]
+                unique: false
+                optional: [a, b]
+                shards: {count: 1, column: db, rule: origin}
+                source: {%s}
+                archive: {path: 'all/db={db}/', format: csv}
+                """.formatted(SOURCE));
+
+        assertThat(site.verify().path("reason").asString())
+                .contains("header: false")
+                .doesNotContain("secret", "hidden");
+    }
+
+    @Test
+    void theAdviceOnAFolderThatRepeatsAFieldWorks() throws IOException {
+        Files.delete(root.resolve("src/a.csv"));
+        write("src/a=x/a.csv", "1,x,\n2,x,y\n");
+        write("arc/a.csv.gz", "id,a,b\n1,x,\n2,x,y\n");
+        site.describe("a: string, b: string", SOURCE + ", csv: {header: false}", ARCHIVE, "");
+        assertThat(site.verify().path("reason").asString()).contains("`uncompared`");
+
+        site.describe("a: string, b: string", SOURCE + ", csv: {header: false}, uncompared: [a=]", ARCHIVE, "");
+        assertThat(site.outcome()).isEqualTo("VERIFIED");
+    }
+
+    @Test
+    void initFindsBytesOfAnyValue() throws Exception {
+        write("src/a.csv", "id,blob\n1,\\xc4ca\n2,\\x5c\n");
+        Files.delete(root.resolve("arc/a.csv.gz"));
+        site.write("arc/a.parquet", "FROM (VALUES (1, unhex('c4ca')), (2, unhex('5c'))) AS t(id, blob)");
+        site.init().expect(0);
+
+        assertThat(site.job()).content().contains("  blob: bytes");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ann,Oslo | name,city | false
+            name,city | ann,Oslo | false
+            who,place | name,city | true
+            """)
+    void initTakesNoRowOfTextForAHeader(String inSource, String inArchive, boolean headers) throws IOException {
+        write("src/a.csv", inSource + (inSource.startsWith("ann") ? "" : "\nann,Oslo") + "\nbob,Rome\n");
+        write("arc/a.csv.gz", inArchive + (inArchive.startsWith("ann") ? "" : "\nann,Oslo") + "\nbob,Rome\n");
+        site.init().expect(0);
+
+        String draft = Files.readString(site.job());
+        assertThat(draft).doesNotContain("Oslo");
+        assertThat(draft.contains("header: false")).isNotEqualTo(headers);
+        Files.writeString(
+                site.job(), draft.replaceAll("# (.*# proposed:)", "$1").replace("# rows: counts.csv", "rows: 2"));
+        assertThat(site.outcome()).isEqualTo("VERIFIED");
+    }
+
     private void write(String path, String text) throws IOException {
         byte[] bytes = text.getBytes(UTF_8);
         Files.createDirectories(root.resolve(path).getParent());

@@ -26,6 +26,12 @@ final class CsvFaults {
             "The writer seems to escape with backslashes, as MySQL and Spark do, and that dialect is not read."
                     + " Export the table again with doubled quotes (in Spark, with escape='\"')";
 
+    private static final String FURTHER_FIELDS =
+            ", or `csv.fields` must name further columns. A source's folder `name=value` stands in for that field,"
+                    + " unless `uncompared` lists `name=`";
+    private static final String ALL_ALIKE =
+            " If only the first of several parts has one, as from aws_s3, export them without a header";
+
     private CsvFaults() {}
 
     /** A file of another kind, whose own fault as CSV would only mislead. */
@@ -131,7 +137,7 @@ final class CsvFaults {
             }
             if (fields > width) {
                 return "A field with the delimiter in it may lack its quotes"
-                        + (dialect.header() ? "" : ", or `csv.fields` must name further columns");
+                        + (dialect.header() ? "" : FURTHER_FIELDS);
             }
             return "It may be a title, a total, or a field with a line break and no quotes";
         });
@@ -152,7 +158,8 @@ final class CsvFaults {
                 : otherDelimiter(String.join(dialect.delimiter(), names), names.size(), dialect)
                         .orElse(
                                 "If the line is a title, remove it. If the files have no header, give `csv: {header: false}`."
-                                        + " If it has other names for the columns, give them in this side's `names`");
+                                        + ALL_ALIKE
+                                        + ". If the line has other names for the columns, give them in this side's `names`");
         return FileFault.of(Code.COLUMNS_DIFFER, "the header lacks %s. %s", ColumnMatch.quote(lacking), cause);
     }
 
@@ -169,7 +176,7 @@ final class CsvFaults {
         if (field.equals(nameInFile) || field.equals("\ufeff" + nameInFile)) {
             return dialect.header()
                     ? ". The line repeats the header, as when files are joined"
-                    : ". The line looks like a header, so leave out `header: false`";
+                    : ". The line looks like a header, so leave out `header: false`." + ALL_ALIKE;
         }
         if (field.equals(dialect.nullText())) {
             return ". A field in quotes is never NULL, so export the file without quotes around NULL";

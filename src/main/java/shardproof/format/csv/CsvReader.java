@@ -26,7 +26,9 @@ import shardproof.job.SideSettings;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.row.Encoder;
+import shardproof.row.Encoding;
 import shardproof.row.InvalidValueException;
+import shardproof.row.Values;
 
 /**
  * Reads CSV files as rows of a job's columns. One thread uses it, for many files. Only all that precedes a byte says
@@ -70,12 +72,12 @@ public final class CsvReader implements RowReader {
         }
     }
 
-    /** Whether a field with this text is a value of the column's type, without a unit. */
-    public static boolean reads(Column column, String field) {
-        byte[] text = field.getBytes(UTF_8);
+    /** Whether a field, as {@link Values#text} shows it, is a value of the column's type without a unit. */
+    public static boolean reads(Column column, String shown) {
+        byte[] text = Values.fromDisplay(ColumnType.STRING, shown);
         try {
             new CsvColumn(column, 0, "", SideSettings.NONE, CsvDialect.DEFAULT)
-                    .putField(text, 0, text.length, new Encoder());
+                    .putField(text, Encoding.HEADER_BYTES, text.length, new Encoder());
             return true;
         } catch (InvalidValueException e) {
             return false;
@@ -211,12 +213,14 @@ public final class CsvReader implements RowReader {
     /** A first record that lacks half of the job's names may be a row, whose values no reason may quote. */
     private FileFault ofHeader(
             FileFault fault, List<String> names, ReadOptions options, PathValues path, CsvDialect dialect) {
-        List<String> expected = columns.stream()
-                .filter(column -> column.defaultValue() == null)
-                .map(Column::name)
-                .filter(name ->
-                        !path.bound().containsKey(name) && !options.optional().contains(name))
+        List<Column> stored = columns.stream()
+                .filter(column -> !path.bound().containsKey(column.name()))
                 .toList();
+        List<Column> required = stored.stream()
+                .filter(column ->
+                        column.defaultValue() == null && !options.optional().contains(column.name()))
+                .toList();
+        List<String> expected = Column.names(required.isEmpty() ? stored : required);
         List<String> lacking = expected.stream()
                 .filter(name -> Collections.disjoint(options.side().namesInFiles(name), names))
                 .toList();

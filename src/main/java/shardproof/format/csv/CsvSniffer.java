@@ -32,7 +32,7 @@ public final class CsvSniffer {
 
     private CsvSniffer() {}
 
-    /** Empty for a file that has no text. Without a header, the fields are named by their places. */
+    /** Empty for a file that has no text. */
     public static Optional<CsvDialect> dialectOf(FileContent file, FileFormat.Compression compression)
             throws FileFault {
         String head = head(file, compression).replaceFirst("^\ufeff?[\r\n]*", "");
@@ -51,13 +51,21 @@ public final class CsvSniffer {
         List<String> all = records.stream().flatMap(fields::splitToStream).toList();
         String nullText =
                 Stream.of("", "\\N", "NULL").filter(all::contains).findFirst().orElse("");
-        return Optional.of(new CsvDialect(
-                String.valueOf(delimiter),
-                header,
+        return Optional.of(
+                header
+                        ? new CsvDialect(String.valueOf(delimiter), true, nullText, List.of())
+                        : byPlaces(String.valueOf(delimiter), nullText, width));
+    }
+
+    /** For files without a header, whose fields are named by their places. */
+    public static CsvDialect byPlaces(String delimiter, String nullText, int width) {
+        return new CsvDialect(
+                delimiter,
+                false,
                 nullText,
-                IntStream.rangeClosed(1, header ? 0 : width)
+                IntStream.rangeClosed(1, width)
                         .mapToObj(place -> "column" + place)
-                        .toList()));
+                        .toList());
     }
 
     /** The usual delimiter that is the most frequent in a record, or a comma. */
