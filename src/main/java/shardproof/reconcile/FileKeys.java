@@ -30,9 +30,10 @@ public final class FileKeys {
     /**
      * Where some keys may lie.
      *
+     * @param keySum what the rows of those row groups must add up to, since nothing else vouches for the groups' numbers
      * @param everyRow whether each of the file's rows may have one of them
      */
-    public record Match(BitSet rowGroups, boolean everyRow) {}
+    public record Match(BitSet rowGroups, long keySum, boolean everyRow) {}
 
     private FileKeys(FileRecord file) {
         this.file = file;
@@ -70,16 +71,15 @@ public final class FileKeys {
      * @param factorsChecksum that of a sound scanner
      */
     public Optional<Match> match(long[] fingerprints, long factorsChecksum) {
-        long unexplained = Arrays.stream(Packer.readWords(
-                        file.keySums().duplicate(), file.shards().size()))
-                .sum();
+        long unexplained = file.keySum();
+        Map<Integer, Long> sumsByGroup = new HashMap<>();
         BitSet rowGroups = new BitSet();
         boolean everyRow = true;
         for (Part part : parts) {
             ArchiveIndex.Prefixes rows = ArchiveIndex.prefixes(part.payload().duplicate(), part.shard());
-            unexplained -= rows.droppedSum();
+            long sum = rows.droppedSum();
             for (long prefix : rows.all()) {
-                unexplained -= prefix + factorsChecksum;
+                sum += prefix + factorsChecksum;
                 int next = Arrays.binarySearch(fingerprints, prefix);
                 next = next < 0 ? -next - 1 : next;
                 if (next < fingerprints.length && (fingerprints[next] & rows.mask()) == prefix) {
@@ -88,7 +88,10 @@ public final class FileKeys {
                     everyRow = false;
                 }
             }
+            unexplained -= sum;
+            sumsByGroup.merge(part.rowGroup(), sum, Long::sum);
         }
-        return unexplained == 0 && !parts.isEmpty() ? Optional.of(new Match(rowGroups, everyRow)) : Optional.empty();
+        long keySum = rowGroups.stream().mapToLong(group -> sumsByGroup.getOrDefault(group, 0L)).sum();
+        return unexplained == 0 && !parts.isEmpty() ? Optional.of(new Match(rowGroups, keySum, everyRow)) : Optional.empty();
     }
 }

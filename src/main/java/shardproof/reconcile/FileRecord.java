@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -131,6 +132,11 @@ public record FileRecord(
         Map<Integer, Digest> byShard = new HashMap<>();
         shards.forEach(shard -> byShard.put(shard, Packer.readDigest(in)));
         return Optional.of(byShard);
+    }
+
+    /** What all its rows have added to the {@link Summary#keySum}s. */
+    public long keySum() {
+        return Arrays.stream(Packer.readWords(keySums.duplicate(), shards.size())).sum();
     }
 
     boolean holdsItsDigests() {

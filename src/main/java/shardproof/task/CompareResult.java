@@ -91,6 +91,10 @@ public sealed interface CompareResult extends Result {
         }
     }
 
+    /** The rows that a search for later keys has {@code found}, and the rows of {@code all} files that it has gone through. */
+    @JsonTypeName("searched")
+    record Searched(ProofSums found, ProofSums all) implements CompareResult {}
+
     @JsonTypeName("collected")
     record Collected(Ref leads) implements CompareResult {}
 

@@ -71,7 +71,7 @@ public sealed interface CompareTask<R extends Result> extends Task<R> {
     /** Adds up at least those rows of some of the archive's scans that have one of the {@code keys}, which are by shard. */
     @JsonTypeName("find-later")
     record FindLater(List<Stored> scans, Map<Integer, List<Ref>> keys)
-            implements CompareTask<ProofSums>, Kept<ProofSums> {}
+            implements CompareTask<CompareResult.Searched>, Kept<CompareResult.Searched> {}
 
     /** Stores the leads that ask for these keys, or for all of the shard's if they are null. */
     @JsonTypeName("name-keys")

@@ -27,6 +27,8 @@ class NamesTest {
                         "scan scanTasks",
                         "check-unique checkUniqueTasks",
                         "count-collisions countCollisionsTasks",
+                        "list-later listLaterTasks",
+                        "find-later findLaterTasks",
                         "merge mergeTasks",
                         "compare compareTasks",
                         "extract extractTasks",

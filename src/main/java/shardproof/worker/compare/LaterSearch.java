@@ -1,6 +1,7 @@
 package shardproof.worker.compare;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.LongAdder;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.FileKeys;
 import shardproof.reconcile.FileRecord;
@@ -20,6 +22,7 @@ import shardproof.reconcile.LaterKeys;
 import shardproof.reconcile.Tally;
 import shardproof.scan.RowBatch;
 import shardproof.scan.RowScanner;
+import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
 import shardproof.task.ProofSums;
 import shardproof.task.Task;
@@ -44,6 +47,11 @@ final class LaterSearch implements RowScanner.RowFilter {
     private final long factorsChecksum;
     private final Map<Integer, Digest> rows = new TreeMap<>();
 
+    private final Map<Integer, Digest> allRows = new TreeMap<>();
+
+    /** Of every row that has been read of the present file. */
+    private final LongAdder keySum = new LongAdder();
+
     /** The shards whose sums show nothing. */
     private final Set<Integer> undecided = new TreeSet<>();
 
@@ -61,7 +69,7 @@ final class LaterSearch implements RowScanner.RowFilter {
         factorsChecksum = context.factorsChecksum();
     }
 
-    ProofSums run() throws IOException {
+    CompareResult.Searched run() throws IOException {
         for (Task.Stored scan : task.scans()) {
             List<FileRecord> files = FileRecord.read(stores.scratch().open(scan.summary()));
             keys.openFor(files);
@@ -74,13 +82,15 @@ final class LaterSearch implements RowScanner.RowFilter {
             if (!toRead.isEmpty()) {
                 read(scan, toRead);
             }
+            files.forEach(file -> file.digests().ifPresent(digests -> add(digests, allRows)));
         }
         keys.close();
-        return new ProofSums(rows, undecided, List.of());
+        return new CompareResult.Searched(new ProofSums(rows, undecided, List.of()), new ProofSums(allRows, Set.of(), List.of()));
     }
 
     @Override
     public boolean wants(int cell, long keyFingerprint) {
+        keySum.add(keyFingerprint + factorsChecksum);
         return Arrays.binarySearch(sought, keyFingerprint) >= 0
                 || Arrays.binarySearch(soughtAgain, keyFingerprint) >= 0;
     }
@@ -125,8 +135,7 @@ final class LaterSearch implements RowScanner.RowFilter {
         Optional<Map<Integer, Digest>> whole =
                 match.filter(FileKeys.Match::everyRow).flatMap(_ -> file.digests());
         if (whole.isPresent()) {
-            Maps.filterKeys(whole.get(), task.keys()::containsKey)
-                    .forEach((shard, digest) -> rows.merge(shard, digest, Digest::plus));
+            add(whole.get(), rows);
         } else if (match.isEmpty() || !match.get().rowGroups().isEmpty()) {
             toRead.put(file.serial(), match);
         }
@@ -144,11 +153,20 @@ final class LaterSearch implements RowScanner.RowFilter {
         checkState(targets.size() == toRead.size(), "a scan's page and records differ");
         try (FileParser parser = new FileParser(context, this)) {
             new SecondRead(context, stores, reader).read(targets, true, (target, open, role) -> {
-                seekIn(target.scanned().record());
+                FileRecord file = target.scanned().record();
+                seekIn(file);
                 parser.parse(
                         open.apply(role), target.mostHelpers(), role, target.rowGroups(), (_, batch) -> add(batch));
+                Optional<FileKeys.Match> match = requireNonNull(toRead.get(file.serial()));
+                if (keySum.sumThenReset() != match.map(FileKeys.Match::keySum).orElseGet(file::keySum)) {
+                    undecided.addAll(file.shards());
+                }
             });
         }
+    }
+
+    private void add(Map<Integer, Digest> ofFile, Map<Integer, Digest> sums) {
+        Maps.filterKeys(ofFile, task.keys()::containsKey).forEach((shard, digest) -> sums.merge(shard, digest, Digest::plus));
     }
 
     private void add(RowBatch batch) {

@@ -10,6 +10,7 @@ import static shardproof.reconcile.Verdict.VERIFIED;
 
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -67,6 +68,7 @@ import shardproof.worker.TaskRunner;
 import shardproof.worker.Worker;
 import shardproof.worker.runtime.TaskContext;
 import shardproof.workstore.Block;
+import shardproof.workstore.Ref;
 import shardproof.workstore.Scratch;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -116,9 +118,9 @@ class SingleErrorTest extends OnErasures {
         assertHasErred();
     }
 
-    /** The scan of the owed rows has lost its index, has it twice, or has one wrong bit in each extent of its keys. */
+    /** The scan of the owed rows has lost its index, has it twice, or has one wrong bit in each extent, row group or shard. */
     @ParameterizedTest
-    @CsvSource({"lost, 1", "lost, 4", "doubled, 1", "doubled, 4", "extent, 1", "extent, 4"})
+    @CsvSource({"lost, 1", "lost, 4", "doubled, 1", "doubled, 4", "extent, 1", "extent, 4", "group, 1", "group, 4", "shard, 1"})
     void aWrongCatalogChangesNoTopUp(String error, int lateId) throws IOException {
         releaseAll();
         addLate(lateId);
@@ -128,11 +130,17 @@ class SingleErrorTest extends OnErasures {
             if (error.equals("extent")) {
                 return withRecords(report, context, SingleErrorTest::withAnotherTenant);
             }
+            if (error.equals("shard")) {
+                return withRecords(report, context, SingleErrorTest::withAnotherShard);
+            }
             ObjectNode scan = Json.MAPPER.valueToTree(scanned);
+            Ref run = scanned.index().getFirst();
             scan.set(
                     "index",
-                    Json.MAPPER.valueToTree(Collections.nCopies(
-                            error.equals("lost") ? 0 : 2, scanned.index().getFirst())));
+                    Json.MAPPER.valueToTree(
+                            error.equals("group")
+                                    ? List.of(withOtherRowGroups(run, context.newStores().scratch()))
+                                    : Collections.nCopies(error.equals("lost") ? 0 : 2, run)));
             return with(report, Json.MAPPER.treeToValue(scan, Result.class));
         });
 
@@ -476,6 +484,27 @@ class SingleErrorTest extends OnErasures {
             file.keyExtent().put(1, (byte) (file.keyExtent().get(1) ^ 64));
         }
         return file;
+    }
+
+    private static FileRecord withAnotherShard(FileRecord file) {
+        if (file.digests().orElseThrow().getOrDefault(1, Digest.EMPTY).count() == 3) {
+            file.shards().set(0, 0);
+        }
+        return file;
+    }
+
+    /** A small segment begins with a byte each for its shard, file, row group and length, and then the number of its rows. */
+    private static Ref withOtherRowGroups(Ref run, Scratch scratch) throws IOException {
+        List<Block> blocks = scratch.open(run).read(0, Integer.MAX_VALUE);
+        for (Block block : blocks) {
+            ByteBuffer segments = block.content();
+            for (int at = segments.position(); at < segments.limit(); at += 4 + segments.get(at + 3)) {
+                if (segments.getInt(at + 4) == 3) {
+                    segments.put(at + 2, (byte) 1);
+                }
+            }
+        }
+        return scratch.put(blocks);
     }
 
     private static FileRecord endingAtItsLeast(FileRecord file) {

@@ -3,6 +3,7 @@ package shardproof.control.custody.run;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,7 +33,12 @@ record LaterFiles(ScanStage sides) {
     private static final int COARSER = 16;
 
     /** A compared shard, and the digest of its later rows. */
-    record Rows(ShardComparison found, Digest later) {}
+    record Rows(ShardComparison found, Digest later) {
+        /** A search goes by the files' records, which nothing has vouched for until they add up to this. */
+        Digest archive() {
+            return found.facts().comparison().archive();
+        }
+    }
 
     CompletableFuture<CompareResult.Later> sum(ShardComparison found) {
         return sumBeside(found, releasedPages(found));
@@ -67,7 +73,7 @@ record LaterFiles(ScanStage sides) {
                                 }
                             }));
         }
-        CompletableFuture<ProofSums> found = Futures.each(listed.values(), each -> each.exceptionally(failure -> null))
+        CompletableFuture<CompareResult.Searched> search = Futures.each(listed.values(), each -> each.exceptionally(failure -> null))
                 .thenCompose(ended -> find(keys, archive));
         Map<Integer, CompletableFuture<Boolean>> answers = new TreeMap<>();
         for (Rows each : shards) {
@@ -75,8 +81,9 @@ record LaterFiles(ScanStage sides) {
             answers.put(
                     shard,
                     requireNonNull(listed.get(shard))
-                            .thenCompose(done -> found)
-                            .thenApply(sums -> sums.give(shard, each.later())));
+                            .thenCompose(done -> search)
+                            .thenApply(sums -> sums.found().give(shard, each.later())
+                                    && (each.later().count() == 0 || sums.all().give(shard, each.archive()))));
         }
         return answers;
     }
@@ -89,7 +96,7 @@ record LaterFiles(ScanStage sides) {
                 .toList());
     }
 
-    private CompletableFuture<ProofSums> find(Map<Integer, List<Ref>> keys, ScanStage.Archive archive) {
+    private CompletableFuture<CompareResult.Searched> find(Map<Integer, List<Ref>> keys, ScanStage.Archive archive) {
         String keysId = Json.sha256(keys);
         List<ScanStage.Scans> batches = keys.isEmpty()
                 ? List.of()
@@ -101,7 +108,9 @@ record LaterFiles(ScanStage sides) {
                                 new CompareTask.FindLater(batch.stored(), keys),
                                 List.of(batch.stored(), keysId)))
                         .toList())
-                .thenApply(ProofSums::of);
+                .thenApply(parts -> new CompareResult.Searched(
+                        ProofSums.of(Lists.transform(parts, CompareResult.Searched::found)),
+                        ProofSums.of(Lists.transform(parts, CompareResult.Searched::all))));
     }
 
     private <R extends Result> CompletableFuture<R> read(int owner, Task.Kept<R> task, Object identity) {
