@@ -33,6 +33,7 @@ import shardproof.reconcile.Uniqueness;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
 import shardproof.store.Stores;
+import shardproof.store.s3.AsAmazon;
 import shardproof.store.server.Bucket;
 import shardproof.store.server.LoopbackS3;
 import shardproof.store.server.ServedObject;
@@ -56,6 +57,7 @@ class ChargesTest {
     private static final Estate ESTATE = Estate.TARGET.scaledTo(72_000, 6);
 
     private final AtomicLong sent = new AtomicLong();
+    private final AtomicLong heads = new AtomicLong();
     private final InputRequests model = new InputRequests(new Answers(ESTATE, Set.of()));
 
     @ParameterizedTest
@@ -94,30 +96,33 @@ class ChargesTest {
         }
     }
 
+    /** A gate that permits a deletion asks for each file's key. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onAmazonItIsChargedItsHeads(boolean eachKey) throws IOException {
+        try (LoopbackS3 server = serve(Estate.ARCHIVE_ROOT);
+                Store store = AsAmazon.open(server.environment("http://127.0.0.1"))) {
+            TaskContext context = StepTimes.taskContext(ESTATE, store, Path.of(""));
+            var seal = new ManifestTask.Seal(new Node(Map.of(), pagesOfArchive(store, 3600, 600)));
+            StepTimes.run(seal, context);
+            String node = ((ManifestResult.Sealed) model.answers().of(seal)).sha256();
+            var task = new ProbeTask.Expiry(node, List.of(0, 4), 1, 2, false, null, eachKey);
+
+            StepTimes.run(task, context);
+
+            assertThat(heads).hasValue(eachKey ? 600 : 6);
+            assertThat(model.aboutFiles(task).all()).isEqualTo(heads.get());
+        }
+    }
+
     @Test
     void aLookAtAnotherJobsArchiveIsChargedItsListing() throws IOException {
         try (LoopbackS3 server = serve(Estate.ARCHIVE_ROOT);
                 Store store = Stores.open(server.environment("http://127.0.0.1"))) {
-            List<FileEntry> files = new ArrayList<>();
-            store.listing()
-                    .visit(
-                            Estate.ARCHIVE_ROOT,
-                            PathRange.ALL,
-                            file -> files.add(new FileEntry(file, Json.sha256(0), 1L, 0)));
-            var evidence = new EvidenceStore(store, StepTimes.WORK);
-            List<Page> pages = new ArrayList<>();
-            for (List<FileEntry> page : Lists.partition(files, 1000)) {
-                pages.add(new Page(
-                        evidence.put(FileEntry.page(page)),
-                        new Span(
-                                Json.sha256(pages.size()),
-                                page.size(),
-                                page.getFirst().path(),
-                                page.getLast().path())));
-            }
-            String node = evidence.put(new Node(Map.of(), pages).bytes());
+            List<Page> pages = pagesOfArchive(store, Integer.MAX_VALUE, 1000);
+            String node = new EvidenceStore(store, StepTimes.WORK).put(new Node(Map.of(), pages).bytes());
             var task = new CustodyTask.Remains(
-                    ImmutableSortedMap.of(node, List.of(0)), Estate.ARCHIVE_ROOT, Map.of(), ESTATE.job(), List.of());
+                    ImmutableSortedMap.of(node, ESTATE.job().shards()), Estate.ARCHIVE_ROOT, Map.of(), ESTATE.job(), List.of());
             sent.set(0);
 
             var found =
@@ -140,6 +145,7 @@ class ChargesTest {
         for (Task<?> task : List.of(
                 seal,
                 new ManifestTask.Inspect(node, 0, 3),
+                new ProbeTask.Expiry(node, List.of(0), 1, 3, false, null),
                 new CustodyTask.FindTables(Estate.ARCHIVE_ROOT, List.of(), node, 1, 3),
                 new ManifestTask.InspectObjects(List.of(node)))) {
             store.requests.reset();
@@ -183,7 +189,22 @@ class ChargesTest {
         }
     }
 
-    /** Serves one side's names, and counts the listings and the reads of rules. */
+    /** Stores the pages of the archive's first files, which go round the shards and have no key that could be lost. */
+    private static List<Page> pagesOfArchive(Store store, int mostFiles, int pageFiles) throws IOException {
+        List<FileEntry> files = new ArrayList<>();
+        store.listing().visit(Estate.ARCHIVE_ROOT, PathRange.ALL, file -> {
+            files.add(new FileEntry(file, Json.sha256(0), 1, files.size() % ESTATE.shards(), 0, "no-key"));
+            return files.size() < mostFiles;
+        });
+        var evidence = new EvidenceStore(store, StepTimes.WORK);
+        List<Page> pages = new ArrayList<>();
+        for (List<FileEntry> page : Lists.partition(files, pageFiles)) {
+            pages.add(new Page(evidence.put(FileEntry.page(page)), Span.of(Lists.transform(page, FileEntry::file))));
+        }
+        return pages;
+    }
+
+    /** Serves one side's names, and counts the listings and the reads of rules, and apart from them the HEADs of its files. */
     private LoopbackS3 serve(String folder) throws IOException {
         Bucket side = new Bucket();
         Bucket others = new Bucket();
@@ -196,7 +217,11 @@ class ChargesTest {
             if (request.isListing() || request.query().containsKey("lifecycle")) {
                 sent.incrementAndGet();
             }
-            return (top.equals(Stores.S3_SCHEME + request.bucket() + "/") ? side : others).answer(request);
+            boolean ofSide = top.equals(Stores.S3_SCHEME + request.bucket() + "/");
+            if (ofSide && request.method().equals("HEAD")) {
+                heads.incrementAndGet();
+            }
+            return (ofSide ? side : others).answer(request);
         });
     }
 }

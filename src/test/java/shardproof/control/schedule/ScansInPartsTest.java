@@ -8,18 +8,25 @@ import static shardproof.reconcile.Verdict.REFUSED;
 import static shardproof.reconcile.Verdict.VERIFIED;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.JobStatus;
+import shardproof.api.Request;
 import shardproof.control.OnNodes;
 import shardproof.control.Row;
 import shardproof.control.Site;
+import shardproof.control.WatchedStore;
 import shardproof.job.FileRole;
 import shardproof.task.Assignment;
 import shardproof.task.Report;
@@ -120,6 +127,30 @@ class ScansInPartsTest extends OnNodes {
         sound.rot(site.path(archive(0)).toString(), Row.file(Row.altered(0)).bytes());
 
         assertThat(verdicts(site.audit()).getFirst()).isNotEqualTo(VERIFIED);
+    }
+
+    /** The rotten file lies before or after the checkpoint at which the leader and the worker are replaced. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void soDoesARollingOneThatANewLeaderFinishes(int rotten) throws Exception {
+        site.verifyAndRelease();
+        sound.rot(site.path(archive(rotten)).toString(), Row.file(Row.altered(rotten)).bytes());
+        var reached = new CountDownLatch(1);
+        sound.once(WatchedStore.Moment.BEFORE_READ, "/archive/", 3, () -> {
+            reached.countDown();
+            try {
+                new CountDownLatch(1).await();
+            } catch (InterruptedException dismissed) {
+                throw new InterruptedIOException();
+            }
+        });
+        long run = site.call(new Request.Audit(site.job(), null, null, false, Map.of(), null, 0.04)).run();
+        reached.await();
+        restart();
+        join("successor", sound);
+
+        assertThat(site.finish(run).lastAudit().passed()).isFalse();
+        assertThat(site.release(rotten % Site.SHARDS, null).refusal()).isNotNull();
     }
 
     private static Assignment inParts(Assignment given) {

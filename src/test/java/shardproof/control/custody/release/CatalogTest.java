@@ -10,10 +10,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.Code;
 import shardproof.control.Row;
@@ -21,6 +23,7 @@ import shardproof.control.Site;
 import shardproof.control.custody.erase.OnErasures;
 import shardproof.ledger.Command;
 import shardproof.ledger.Run;
+import shardproof.reconcile.Verdict;
 
 /** The gate of a second job, whose source could be the last copy of the first's rows, and so proves those at their home. */
 @ParameterizedClass
@@ -67,6 +70,23 @@ class CatalogTest extends OnErasures {
         assertRefused(site.check(0, null), Code.RELEASED_ROWS_AT_RISK);
     }
 
+    /** Such a file stands in the manifests for no shard in particular. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void soIsThatOfOneShardsRowsInAFileThatMixesTwo(int lost) throws IOException {
+        String mixing = first().replace("workspace={workspace}/", "");
+        site.delete(Site.archive(3));
+        site.delete(Site.archive(4));
+        site.write("archive/mixed", Stream.concat(Row.all(3).stream(), Row.all(4).stream()).toList());
+        assertThat(Site.verdicts(site.verifyAs(mixing))).containsOnly(Verdict.VERIFIED);
+        site.write("job.yaml", SECOND);
+        assertThat(site.check(0, null).refusal()).isNull();
+
+        site.write("archive/mixed", Row.all(4 - lost));
+
+        assertRefused(site.check(0, null), Code.RELEASED_ROWS_AT_RISK);
+    }
+
     @Test
     void aLostFileIsNoticed() throws IOException {
         site.delete(Site.archive(3));
@@ -94,7 +114,7 @@ class CatalogTest extends OnErasures {
         site.delete("state/work/scratch");
 
         assertThat(site.check(0, null).refusal()).isNull();
-        assertThat(archiveReads()).contains(Site.archive(3));
+        assertThat(archiveReads()).contains(COMPACTED, Site.archive(3));
     }
 
     @Test
@@ -106,12 +126,14 @@ class CatalogTest extends OnErasures {
         }
 
         assertThat(site.check(0, null).refusal()).isNull();
-        assertThat(archiveReads()).contains(Site.archive(3));
+        assertThat(archiveReads()).contains(COMPACTED, Site.archive(3));
     }
 
-    @Test
-    void aBadReadEvictsItsFile() throws IOException {
-        site.rot(Site.archive(3), Row.file(Row.altered(3)).bytes());
+    /** The listing shows every file of workspace 4's shard unchanged. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void aBadReadEvictsItsFile(int workspace) throws IOException {
+        site.rot(Site.archive(workspace), Row.file(Row.altered(workspace)).bytes());
         site.write("job.yaml", first());
         site.audit();
         site.write("job.yaml", SECOND);
@@ -137,7 +159,7 @@ class CatalogTest extends OnErasures {
         site.append(new Command.Cancel(List.of("notes"), "a test"));
 
         assertThat(site.check(0, null).refusal()).isNull();
-        assertThat(archiveReads()).contains(Site.archive(3));
+        assertThat(archiveReads()).contains(COMPACTED, Site.archive(3));
     }
 
     @Test
