@@ -582,6 +582,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [An unfinished export stayed VERIFIED if an earlier version had released it](old-release-of-unfinished-export.md)
 - [A repair of one file scans its whole chunk again](repair-rescans-unchanged-files.md) (**left open**)
 - [Rot that an S3 work store detected hung `verify`](rotten-scratch-hangs-verify.md)
+- [One wrong bit let a top-up repeat a released key](top-up-trusts-unchecked-numbers.md)
 - [A bad sector in scratch hung `verify`](unreadable-scratch-hangs.md)
 
 ## `evidence`
