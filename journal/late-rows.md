@@ -38,12 +38,12 @@ To count a row too many can only fail. Only leaving a row out needs an argument.
 | A summary, a run of the index or the later keys are lost or damaged. | Each is named by its hash. The task reports it lost, and it is made again. |
 | A file's extent is wrong. | It is found twice, and carries a checksum from then on. A file with a bad checksum has no bounds. |
 | The index lacks rows, has them twice, or has wrong bits. | Each segment now keeps the sum of the bits that it drops. With its rows, that must give the sum of fingerprints in the file's record. Otherwise the file is read whole. |
-| A row group's number or a file's shard is wrong. | [Two more sums](bugs/top-up-trusts-unchecked-numbers.md) must fit: that of the fingerprints which are read, and that of all records. |
+| A row group's number, a file's shard or a later key's fingerprint is wrong. | [Three more sums](bugs/top-up-trusts-unchecked-numbers.md) must fit: of the fingerprints that are read, of all records, and of the later fingerprints. |
 | A scan had wrong factors. | That sum includes a checksum of the factors, and the search uses the job's true one. |
 | A later key changes in memory. | Its checksum comes from a second look at the row, and is tested when the block is stored and after its last use. Each test of an extent or an index is made twice. |
 
 `LateRowsTest` and `SingleErrorTest` inject these, apart from the last. **One thing rests on a single computation that had two before:** the fingerprint of the very owed row that a later key repeats.
-That is the same kind of error as one in decoding the very value that is damaged, and it loses no row.
+So do that key's words on either side, between the row's hash and their use. That is the same kind of error as one in decoding the very value that is damaged, and it loses no row.
 
 ## Measured
 

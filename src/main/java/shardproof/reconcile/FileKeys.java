@@ -91,7 +91,11 @@ public final class FileKeys {
             unexplained -= sum;
             sumsByGroup.merge(part.rowGroup(), sum, Long::sum);
         }
-        long keySum = rowGroups.stream().mapToLong(group -> sumsByGroup.getOrDefault(group, 0L)).sum();
-        return unexplained == 0 && !parts.isEmpty() ? Optional.of(new Match(rowGroups, keySum, everyRow)) : Optional.empty();
+        long keySum = rowGroups.stream()
+                .mapToLong(group -> sumsByGroup.getOrDefault(group, 0L))
+                .sum();
+        return unexplained == 0 && !parts.isEmpty()
+                ? Optional.of(new Match(rowGroups, keySum, everyRow))
+                : Optional.empty();
     }
 }

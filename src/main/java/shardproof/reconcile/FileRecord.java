@@ -136,7 +136,8 @@ public record FileRecord(
 
     /** What all its rows have added to the {@link Summary#keySum}s. */
     public long keySum() {
-        return Arrays.stream(Packer.readWords(keySums.duplicate(), shards.size())).sum();
+        return Arrays.stream(Packer.readWords(keySums.duplicate(), shards.size()))
+                .sum();
     }
 
     boolean holdsItsDigests() {

@@ -54,6 +54,8 @@ public final class LaterKeys implements AutoCloseable {
         /** Made from a second look at each row. */
         private long checksum;
 
+        private long keySum;
+
         /** {@code tenantColumn} is the shard column's place in the key. */
         public Writer(Scratch scratch, int tenantColumn, long budgetBytes) {
             this.scratch = scratch;
@@ -68,12 +70,18 @@ public final class LaterKeys implements AutoCloseable {
             for (int row = 0; row < batch.size(); row++) {
                 long[] key = keyOf(batch, row);
                 keys.add(key);
+                keySum += key[key.length - 1] + batch.factorsChecksum();
                 checksum += checksumOf(keyOf(batch, row), key.length - 1);
                 // A key is copied twice while its run is stored.
                 if (keys.size() * (ARRAY_BYTES + 3L * Long.BYTES * key.length) > budgetBytes) {
                     store();
                 }
             }
+        }
+
+        /** As {@link FileRecord#keySum}, of all keys so far. */
+        public long keySum() {
+            return keySum;
         }
 
         public List<Ref> finish() {

@@ -122,7 +122,11 @@ class ChargesTest {
             List<Page> pages = pagesOfArchive(store, Integer.MAX_VALUE, 1000);
             String node = new EvidenceStore(store, StepTimes.WORK).put(new Node(Map.of(), pages).bytes());
             var task = new CustodyTask.Remains(
-                    ImmutableSortedMap.of(node, ESTATE.job().shards()), Estate.ARCHIVE_ROOT, Map.of(), ESTATE.job(), List.of());
+                    ImmutableSortedMap.of(node, ESTATE.job().shards()),
+                    Estate.ARCHIVE_ROOT,
+                    Map.of(),
+                    ESTATE.job(),
+                    List.of());
             sent.set(0);
 
             var found =

@@ -45,14 +45,20 @@ record LaterRows(TaskContext context, TaskStores stores, InputReader reader) {
         return sum;
     }
 
+    /** Lists no row unless the fingerprints add up as they did in the scans, and a join then decides. */
     CompareResult.Later list(CompareTask.SumLater task) throws IOException {
         var keys = new LaterKeys.Writer(
                 stores.scratch(), context.job.key().indexOf(context.job.shardColumn()), context.budgetBytes / 2);
         Digest rows = Digest.EMPTY;
+        long keySum = 0;
         for (Task.Stored scan : task.scans()) {
-            rows = rows.plus(read(laterAmong(filesWithRows(scan), task), _ -> (_, batch) -> keys.add(batch)));
+            List<Target> later = laterAmong(filesWithRows(scan), task);
+            rows = rows.plus(read(later, _ -> (_, batch) -> keys.add(batch)));
+            keySum += later.stream()
+                    .mapToLong(file -> file.scanned().record().keySum())
+                    .sum();
         }
-        return new CompareResult.Later(rows, keys.finish());
+        return keys.keySum() == keySum ? new CompareResult.Later(rows, keys.finish()) : CompareResult.Later.NONE;
     }
 
     CompareResult.NewLeads name(CompareTask.NameKeys task) throws IOException {

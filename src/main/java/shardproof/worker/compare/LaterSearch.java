@@ -85,7 +85,8 @@ final class LaterSearch implements RowScanner.RowFilter {
             files.forEach(file -> file.digests().ifPresent(digests -> add(digests, allRows)));
         }
         keys.close();
-        return new CompareResult.Searched(new ProofSums(rows, undecided, List.of()), new ProofSums(allRows, Set.of(), List.of()));
+        return new CompareResult.Searched(
+                new ProofSums(rows, undecided, List.of()), new ProofSums(allRows, Set.of(), List.of()));
     }
 
     @Override
@@ -166,7 +167,8 @@ final class LaterSearch implements RowScanner.RowFilter {
     }
 
     private void add(Map<Integer, Digest> ofFile, Map<Integer, Digest> sums) {
-        Maps.filterKeys(ofFile, task.keys()::containsKey).forEach((shard, digest) -> sums.merge(shard, digest, Digest::plus));
+        Maps.filterKeys(ofFile, task.keys()::containsKey)
+                .forEach((shard, digest) -> sums.merge(shard, digest, Digest::plus));
     }
 
     private void add(RowBatch batch) {

@@ -134,7 +134,9 @@ class ScansInPartsTest extends OnNodes {
     @ValueSource(ints = {0, 5})
     void soDoesARollingOneThatANewLeaderFinishes(int rotten) throws Exception {
         site.verifyAndRelease();
-        sound.rot(site.path(archive(rotten)).toString(), Row.file(Row.altered(rotten)).bytes());
+        sound.rot(
+                site.path(archive(rotten)).toString(),
+                Row.file(Row.altered(rotten)).bytes());
         var reached = new CountDownLatch(1);
         sound.once(WatchedStore.Moment.BEFORE_READ, "/archive/", 3, () -> {
             reached.countDown();
@@ -144,7 +146,8 @@ class ScansInPartsTest extends OnNodes {
                 throw new InterruptedIOException();
             }
         });
-        long run = site.call(new Request.Audit(site.job(), null, null, false, Map.of(), null, 0.04)).run();
+        long run = site.call(new Request.Audit(site.job(), null, null, false, Map.of(), null, 0.04))
+                .run();
         reached.await();
         restart();
         join("successor", sound);

@@ -20,6 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
@@ -49,6 +50,7 @@ import shardproof.reconcile.Offender;
 import shardproof.reconcile.OffenderList;
 import shardproof.reconcile.Uniqueness;
 import shardproof.scan.Extent;
+import shardproof.scan.RowBatch;
 import shardproof.scan.RowScanner;
 import shardproof.task.Assignment;
 import shardproof.task.CompareResult;
@@ -120,7 +122,17 @@ class SingleErrorTest extends OnErasures {
 
     /** The scan of the owed rows has lost its index, has it twice, or has one wrong bit in each extent, row group or shard. */
     @ParameterizedTest
-    @CsvSource({"lost, 1", "lost, 4", "doubled, 1", "doubled, 4", "extent, 1", "extent, 4", "group, 1", "group, 4", "shard, 1"})
+    @CsvSource({
+        "lost, 1",
+        "lost, 4",
+        "doubled, 1",
+        "doubled, 4",
+        "extent, 1",
+        "extent, 4",
+        "group, 1",
+        "group, 4",
+        "shard, 1"
+    })
     void aWrongCatalogChangesNoTopUp(String error, int lateId) throws IOException {
         releaseAll();
         addLate(lateId);
@@ -139,10 +151,23 @@ class SingleErrorTest extends OnErasures {
                     "index",
                     Json.MAPPER.valueToTree(
                             error.equals("group")
-                                    ? List.of(withOtherRowGroups(run, context.newStores().scratch()))
+                                    ? List.of(withOtherRowGroups(
+                                            run, context.newStores().scratch()))
                                     : Collections.nCopies(error.equals("lost") ? 0 : 2, run)));
             return with(report, Json.MAPPER.treeToValue(scan, Result.class));
         });
+
+        assertThat(code(site.verify(), 1)).isEqualTo(lateId == 1 ? Code.RELEASED_ROWS_AT_RISK : null);
+        assertHasErred();
+    }
+
+    /** The archive's index drops that bit, so the later file still seems to have the key. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void norDoesTheLastBitOfALaterKeysFingerprint(int lateId) throws IOException {
+        releaseAll();
+        addLate(lateId);
+        err(1, CompareTask.ListLater.class::isInstance, SingleErrorTest::withWrongFingerprint);
 
         assertThat(code(site.verify(), 1)).isEqualTo(lateId == 1 ? Code.RELEASED_ROWS_AT_RISK : null);
         assertHasErred();
@@ -464,6 +489,25 @@ class SingleErrorTest extends OnErasures {
                 }
             }));
         };
+    }
+
+    /** A scanner asks for a kernel once it has a batch's fingerprints. */
+    private static Report withWrongFingerprint(Assignment assignment, TaskContext context, Consumer<String> beforeFile)
+            throws ReflectiveOperationException, IOException {
+        RowScanner scanner = context.borrowScanner();
+        context.giveBack(scanner);
+        var rows = (RowBatch) field(scanner, "rows").get(scanner);
+        Field kernels = field(scanner, "kernels");
+        var sound = (IntFunction<?>) kernels.get(scanner);
+        kernels.set(scanner, (IntFunction<?>) size -> {
+            rows.keyFingerprints()[0] ^= 1;
+            return sound.apply(size);
+        });
+        try {
+            return TaskRunner.run(assignment, context, beforeFile);
+        } finally {
+            kernels.set(scanner, sound);
+        }
     }
 
     private static Report withRecords(Report report, TaskContext context, UnaryOperator<FileRecord> change)

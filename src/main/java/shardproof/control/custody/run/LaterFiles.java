@@ -73,7 +73,8 @@ record LaterFiles(ScanStage sides) {
                                 }
                             }));
         }
-        CompletableFuture<CompareResult.Searched> search = Futures.each(listed.values(), each -> each.exceptionally(failure -> null))
+        CompletableFuture<CompareResult.Searched> search = Futures.each(
+                        listed.values(), each -> each.exceptionally(failure -> null))
                 .thenCompose(ended -> find(keys, archive));
         Map<Integer, CompletableFuture<Boolean>> answers = new TreeMap<>();
         for (Rows each : shards) {

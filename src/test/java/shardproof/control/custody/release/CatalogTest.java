@@ -77,7 +77,9 @@ class CatalogTest extends OnErasures {
         String mixing = first().replace("workspace={workspace}/", "");
         site.delete(Site.archive(3));
         site.delete(Site.archive(4));
-        site.write("archive/mixed", Stream.concat(Row.all(3).stream(), Row.all(4).stream()).toList());
+        site.write(
+                "archive/mixed",
+                Stream.concat(Row.all(3).stream(), Row.all(4).stream()).toList());
         assertThat(Site.verdicts(site.verifyAs(mixing))).containsOnly(Verdict.VERIFIED);
         site.write("job.yaml", SECOND);
         assertThat(site.check(0, null).refusal()).isNull();
