@@ -98,9 +98,6 @@ public final class ControlNode implements Closeable {
                 .findFirst()
                 .orElseThrow(() -> new BadInputException(
                         credential.folder() + " is the credential of " + name + ", which --controls does not list"));
-        if (config.recover() != null) {
-            requireMembers("--lost", config.recover().lostNodes(), config.controls());
-        }
         Member bound = config.listen() == null
                 ? self
                 : new Member(

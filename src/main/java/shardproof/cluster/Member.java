@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import shardproof.cluster.access.Authority;
 import shardproof.common.BadInputException;
+import shardproof.log.raft.Roster;
 
 /** A control node and where its API is. Its log is on the next port, so that one address says both. */
 public record Member(String name, HostAndPort api) {
@@ -63,9 +64,9 @@ public record Member(String name, HostAndPort api) {
         return members.stream().map(member -> member.name + "=" + member.api).collect(Collectors.joining(","));
     }
 
-    /** For a new cluster. A later one passes through the even numbers. */
+    /** For a new cluster. */
     public static void requireCount(int controls) {
-        if (controls != 1 && controls != 3 && controls != 5) {
+        if (!Roster.FOUNDING_SIZES.contains(controls)) {
             throw new BadInputException(
                     "--controls: a cluster has 3 or 5 control nodes, or 1 for a trial, not " + controls);
         }

@@ -32,6 +32,9 @@ public record Roster(
         @Nullable Change change,
         Set<String> removed,
         List<Change> past) {
+    /** A later cluster passes through the even numbers. */
+    public static final Set<Integer> FOUNDING_SIZES = Set.of(1, 3, 5);
+
     /** The roster is only what a node's settings say. */
     private static final Position ASSUMED = Position.EMPTY;
 
@@ -62,8 +65,12 @@ public record Roster(
         return new Roster(0, ASSUMED, members.keySet(), members, null, Set.of(), List.of());
     }
 
+    public boolean isAssumed() {
+        return version.equals(ASSUMED);
+    }
+
     public Roster confirmed() {
-        return version.equals(ASSUMED) ? new Roster(0, FOUNDED, founders, members, null, removed, past) : this;
+        return isAssumed() ? new Roster(0, FOUNDED, founders, members, null, removed, past) : this;
     }
 
     /** Whether the members may differ from the founders. */
@@ -82,7 +89,7 @@ public record Roster(
 
     /** Whether the two are, or would begin, different clusters. Settings alone give way to a cluster that exists. */
     public boolean conflictsWith(Roster other) {
-        return !founders.equals(other.founders) && version.equals(ASSUMED) == other.version.equals(ASSUMED);
+        return !founders.equals(other.founders) && isAssumed() == other.isAssumed();
     }
 
     public Quorum quorum() {

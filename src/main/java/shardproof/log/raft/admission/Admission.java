@@ -181,6 +181,38 @@ public final class Admission {
                 && others.stream().allMatch(peer -> peer.floor() == null);
     }
 
+    /**
+     * Settings stand for the members only until a node has joined, and nothing else checks them. An even number would
+     * found a cluster that nobody meant, and a list that leaves out the members makes them look lost.
+     */
+    public static Outcome checkSettings(Outcome outcome, Roster roster, PeerState own, Marks marks) {
+        if (!roster.isAssumed()) {
+            return outcome;
+        }
+        int listed = roster.members().size();
+        if (outcome instanceof Admit && own.epoch().number() == 0 && !Roster.FOUNDING_SIZES.contains(listed)) {
+            return new Wait(
+                    "A new cluster has 3 or 5 control nodes, or 1 for a trial, and --controls lists " + listed + ".",
+                    false);
+        }
+        List<String> strangers = strangers(roster, marks);
+        if (outcome instanceof Wait(String reason, boolean needsRecovery) && !strangers.isEmpty()) {
+            return new Wait(
+                    "The work store knows the control nodes " + String.join(", ", strangers)
+                            + ". If this node is to join them, list them in --controls. Otherwise: " + reason,
+                    needsRecovery);
+        }
+        return outcome;
+    }
+
+    /** The nodes that have a mark, though the roster knows nothing of them. */
+    private static List<String> strangers(Roster roster, Marks marks) {
+        return marks.byNode().keySet().stream()
+                .filter(name -> !roster.includes(name) && !roster.removed().contains(name))
+                .sorted()
+                .toList();
+    }
+
     /** The peers' second answers, unless they have restarted since the first. */
     public static List<PeerState> steady(List<PeerState> first, List<PeerState> second) {
         Set<UUID> runs = first.stream().map(PeerState::run).collect(toSet());
@@ -253,7 +285,7 @@ public final class Admission {
         List<String> silent = names.stream()
                 .filter(name -> with(own, others).noneMatch(node -> node.name().equals(name)))
                 .toList();
-        List<String> ahead = names.stream()
+        List<String> ahead = Stream.concat(names.stream(), strangers(roster, marks).stream())
                 .filter(name -> !silent.contains(name) && marks.of(name).isBeyond(own.epoch(), own.last()))
                 .toList();
         List<String> doubtful =

@@ -112,6 +112,7 @@ final class AppendSerializer implements ServerInterceptor {
                         if (vote != null) {
                             voters.recognize(
                                     vote.getServerRequest().getRequestorId().toStringUtf8(),
+                                    Position.of(TermIndex.valueOf(vote.getCandidateLastEntry())),
                                     machine.last(division.get().getRaftLog()));
                         }
                         if (vote != null && wouldMisjudge(vote)) {

@@ -257,6 +257,18 @@ public final class RatisServer implements AutoCloseable {
         return voters().after().contains(name);
     }
 
+    /** Lets a node that joins or leaves stand, once its leader has fallen silent. See {@link Voters#widen}. */
+    public void becomeVoterIf(BooleanSupplier mayStand) {
+        if (!isVoter() && rejoining.isLeaderSilent() && mayStand.getAsBoolean()) {
+            voters.turn.lock();
+            try {
+                voters.widen(name, last());
+            } finally {
+                voters.turn.unlock();
+            }
+        }
+    }
+
     /** Does what the end of a follower's election timer does. Ratis's public way skips the pre-vote, and could depose a leader. */
     public void stand() {
         synchronized (division) {

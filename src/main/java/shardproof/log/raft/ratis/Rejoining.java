@@ -37,11 +37,15 @@ final class Rejoining {
         return behind;
     }
 
+    synchronized boolean isLeaderSilent() {
+        return sinceHeard.elapsed().compareTo(SILENCE) > 0;
+    }
+
     synchronized void hear(AppendEntriesRequestProto append) {
         if (append.getLeaderTerm() < term) {
             return;
         }
-        if (append.getLeaderTerm() > term || sinceHeard.elapsed().compareTo(SILENCE) > 0) {
+        if (append.getLeaderTerm() > term || isLeaderSilent()) {
             behind = true;
             needed = null;
         }

@@ -1,5 +1,6 @@
 package shardproof.log.raft.ratis;
 
+import com.google.common.collect.Sets;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -101,10 +102,33 @@ final class Voters {
      * node that has missed a change counts by the roster, until the next entry arrives. It lacks a settled entry, and so
      * cannot win under any configuration. The caller holds the {@link #turn}.
      */
-    void recognize(String candidate, Position ownLast) {
+    void recognize(String candidate, Position candidateLast, Position ownLast) {
         Roster known = roster.get();
-        if (known.includes(candidate) && !current().after().contains(candidate) && !ownLast.reaches(known.version())) {
+        if (ownLast.reaches(known.version())) {
+            if (!ownLast.reaches(candidateLast)) {
+                widen(candidate, ownLast);
+            }
+        } else if (known.includes(candidate) && !current().after().contains(candidate)) {
             put(known.addresses(), ownLast.index() + 1);
+        }
+    }
+
+    /**
+     * The node that joins or leaves may be left with the best log, and Ratis lets it neither stand nor be voted for. So
+     * this node counts by the change's larger side, until the next entry arrives. Each majority of that side meets each of
+     * the other. If this node wins, it logs that side, which completes an addition and undoes a removal. The caller holds
+     * the {@link #turn}, and its log reaches the roster's barrier.
+     */
+    void widen(String subject, Position ownLast) {
+        Map<String, String> larger = roster.get().addresses();
+        synchronized (division.get()) {
+            Set<String> counted = current().after();
+            if (!counted.contains(subject)
+                    && Sets.union(counted, Set.of(subject)).equals(larger.keySet())
+                    && currentIndex() <= ownLast.index()
+                    && !division.get().getInfo().isLeader()) {
+                put(larger, ownLast.index() + 1);
+            }
         }
     }
 

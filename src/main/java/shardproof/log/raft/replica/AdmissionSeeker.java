@@ -225,6 +225,7 @@ final class AdmissionSeeker {
         Admission.Outcome outcome = givenUp(own.epoch())
                 .map(Admission.Outcome.class::cast)
                 .orElseGet(() -> Admission.byPeers(roster.quorum(), own, first, second, found));
+        outcome = Admission.checkSettings(outcome, roster, own, found);
         inheritDoubt(second);
         if (outcome instanceof Admission.Admit(Floor floor)
                 && own.floor() == null

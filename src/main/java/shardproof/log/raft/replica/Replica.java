@@ -158,8 +158,9 @@ final class Replica implements AutoCloseable {
         founder = true;
     }
 
-    /** Stands for election if the others' pre-votes have kept this node from it for long enough. */
+    /** Stands for election if the others' pre-votes, or a change of the members, have kept this node from it for long enough. */
     void standIfHeldBack(Duration extra) {
+        ratis.becomeVoterIf(this::mayStand);
         if (logReachesFloor && fence.preVotes().takeTurn(extra)) {
             stand();
         }

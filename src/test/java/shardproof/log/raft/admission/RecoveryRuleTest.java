@@ -35,6 +35,35 @@ class RecoveryRuleTest {
     }
 
     @Test
+    void soMustOneThatTheSettingsLeaveOut() {
+        var marks = new Marks(Map.of("x", new Mark(0, LATER, 2L), "y", new Mark(0, OWN, 2L)));
+        assertWaits(recover(ALL, marks), "add --lost x ");
+        assertThat(recover(ALL, marks, "x")).isInstanceOf(Admission.BeginEpoch.class);
+    }
+
+    @Test
+    void settingsThatLeaveOutTheMembersAreSuspectedBeforeARecoveryIsAdvised() {
+        var marks = new Marks(Map.of("x", new Mark(0, LATER, 2L)));
+        PeerState own = report("a", Position.EMPTY);
+        Roster alone = Roster.assumed(Map.of("a", ""));
+        Admission.Outcome lost = Admission.byPeers(alone.quorum(), own, List.of(), List.of(), marks);
+
+        assertWaits(Admission.checkSettings(lost, alone, own, marks), "knows the control nodes x. If this node is to");
+        assertThat(Admission.checkSettings(lost, alone.confirmed(), own, marks)).isEqualTo(lost);
+    }
+
+    @Test
+    void twoNodesFoundNoClusterButOneThatHasGrownToTwoOpens() {
+        var admit = new Admission.Admit(new Floor(0, Position.EMPTY));
+        PeerState own = report("a", Position.EMPTY);
+        Roster two = Roster.assumed(Map.of("a", "", "b", ""));
+
+        assertWaits(Admission.checkSettings(admit, two, own, Marks.NONE), "--controls lists 2");
+        assertThat(Admission.checkSettings(admit, two.confirmed(), own, Marks.NONE))
+                .isEqualTo(admit);
+    }
+
+    @Test
     void aRecoveryThatDropsNothingNeedsNoName() {
         assertThat(recover(ALL, new Marks(Map.of("c", new Mark(0, OWN, 2L))))).isInstanceOf(Admission.BeginEpoch.class);
     }

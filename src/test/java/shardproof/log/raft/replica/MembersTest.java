@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -14,9 +16,13 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.BadInputException;
+import shardproof.log.raft.Position;
 import shardproof.log.raft.Quorum;
 import shardproof.log.raft.Roster;
+import shardproof.log.raft.ratis.RatisServer;
 import shardproof.log.raft.replica.TestCluster.Node;
 
 /** Every node restarts with the settings that it first had, which name no later member. */
@@ -205,6 +211,72 @@ class MembersTest {
         cluster.remove(added());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLeaderDiesWhileOnlyTheLeaverHoldsTheChange(boolean othersRestart) throws IOException {
+        added();
+        cluster.agreed();
+        Node leader = cluster.write();
+        Node leaver = cluster.besides(leader).getFirst();
+
+        dieAfterTellingOnly(leader, leaver, null, othersRestart);
+
+        assertThat(cluster.agreed()).containsExactly("verdict");
+        cluster.remove(leaver);
+        assertVoters(cluster.besides(leader, leaver), cluster.besides(leaver));
+    }
+
+    @Test
+    void allNodesDieWhileOnlyTheNewcomerHoldsTheChangeAndTheLeaderStaysAway() throws IOException {
+        Node leader = cluster.write();
+        Node d = cluster.newcomer();
+        String address = cluster.link(d, d).address();
+        leader.awaitLoaded().membership().invite(d.name, address);
+        d.start();
+        cluster.awaitMarks();
+
+        dieAfterTellingOnly(leader, d, address, true);
+
+        assertThat(cluster.agreed()).containsExactly("verdict");
+        assertVoters(cluster.besides(leader), cluster.nodes);
+    }
+
+    /** Takes the leader's steps by hand, since the instant after the announcement is too short to strike in. */
+    private void dieAfterTellingOnly(Node leader, Node subject, String joinsAt, boolean othersRestart)
+            throws IOException {
+        Replica leading = leader.awaitLoaded();
+        RatisServer ratis = leading.ratis();
+        List<Node> others = cluster.besides(leader, subject);
+        leader.log.barrier().join();
+        Position barrier = ratis.applied();
+        cluster.await(
+                "the barrier",
+                () -> others.stream()
+                        .allMatch(node -> node.awaitLoaded().ratis().last().reaches(barrier)));
+        others.forEach(node -> node.isolate(true));
+        Roster next = leader.replica
+                .roster()
+                .beginning(new Roster.Change(subject.name, joinsAt, "ana", "", false), 0, barrier);
+        cluster.nodes.forEach(node -> node.awaitLoaded().membership().hear(next));
+        var members = Maps.filterKeys(leading.membership().addresses(), next.quorum().after()::contains);
+        var _ = CompletableFuture.runAsync(
+                () -> ratis.reconfigure(barrier.term(), members, Duration.ofMinutes(1)), Thread::startVirtualThread);
+        cluster.await("the change's entry", () -> {
+            ratis.extendTimeouts(Duration.ofMinutes(1));
+            return !subject.awaitLoaded().ratis().voters().isStable();
+        });
+        leader.stop();
+        if (othersRestart) {
+            cluster.stop();
+        }
+        for (Node node : cluster.besides(leader)) {
+            cluster.besides(leader).forEach(peer -> cluster.link(node, peer).freeze(false));
+            if (othersRestart) {
+                node.start();
+            }
+        }
+    }
+
     private Node added() throws IOException {
         Node node = cluster.newcomer();
         node.start();
@@ -213,10 +285,14 @@ class MembersTest {
     }
 
     private void assertVoters(List<Node> members) {
+        assertVoters(members, members);
+    }
+
+    private void assertVoters(List<Node> running, List<Node> members) {
         Quorum expected = Quorum.of(members.stream().map(node -> node.name).toList());
         cluster.await(
                 "the voters " + expected,
-                () -> members.stream()
+                () -> running.stream()
                         .allMatch(node -> node.replica.roster().quorum().equals(expected)
                                 && node.awaitLoaded().ratis().voters().equals(expected)));
     }
