@@ -7,6 +7,8 @@
  * A node that starts cannot trust its log, so admission counts by the newest *roster* that it has heard of. The leader
  * publishes the odd roster, to a majority and the work store, before it logs that stage. It publishes an even one once an
  * entry of that stage is reported. The roster UNDONE has the members of stage FIRST, and follows a change that was given up.
+ * As in Ratis, a new leader that finds an odd stage logs the next one at once. Once a change has been handed to Ratis, any
+ * node may *widen*: it counts by stage 2, the larger side of either change, until its log grows, and logs that if it wins.
  *
  * Checked: one leader a term; reported entries never conflict; a leader holds what earlier terms reported.
  * At most one disk is stale at once. With GHOSTS, a node that has been removed may also return with an empty disk.
@@ -19,6 +21,7 @@
  *   OWN_ROSTER     a node that starts counts by the roster on its own disk
  *   FEW_KNOW       the leader goes on before a majority has the roster
  *   NEVER_ENDS     claims that no change is ever completed after a fault, with the newcomer as the leader
+ *   NEVER_UNDONE   claims that the leaver never undoes its removal as the leader
  */
 
 #define N 4
@@ -71,6 +74,12 @@ byte votes[N], holders[15], floorTerm[N], floorLast[N], barrier[N];
 /* The odd roster that node 1 has published in the first term, and who has acknowledged it. */
 byte notice, told;
 
+/* The odd stage that it has last handed to Ratis, and the nodes that have widened. */
+byte handed, widened;
+
+#define COUNTED(n) (widened & BIT(n) -> 2 : STAGE(log[n]))
+#define NEXT_STAGE(n) (LAST_TERM(log[n]) < term[n] -> COUNTED(n) + (COUNTED(n) & 1) : STAGE(log[n]))
+
 /* The work store. */
 byte markTerm = 1, markLast, storedRoster = FIRST;
 byte marked[N], witnesses[N], byMarks;
@@ -110,7 +119,7 @@ inline admit(newTerm, newLast, fromMarks) {
 }
 
 inline restart() {
-  stepDown(me);
+  stepDown(me); widened = widened & ~BIT(me);
   barrier[me] = 0; floorTerm[me] = 0; floorLast[me] = 0; byMarks = byMarks & ~BIT(me); closed[me] = true
 }
 
@@ -119,7 +128,7 @@ inline wipe() {
   term[me] = 0; voted[me] = false; log[me] = 0; roster[me] = FIRST
 }
 
-#define APPEND(n, stage) log[n] = log[n] | (2 * (stage) + term[n]) << 4 * LENGTH(log[n])
+#define APPEND(n, stage) log[n] = log[n] | (2 * (stage) + term[n]) << 4 * LENGTH(log[n]); widened = widened & ~BIT(n)
 
 #ifdef MARKS
 #define PUBLISH(stage) storedRoster = MAX(storedRoster, stage); roster[me] = stage
@@ -128,7 +137,7 @@ inline wipe() {
 #endif
 
 #define VOTE_FOR(p) d_step { \
-  PEER(p) && votes[p] && (term[p] > term[me] || term[p] == term[me] && !voted[me]) && NAMES(STAGE(log[p])) & BIT(me) \
+  PEER(p) && votes[p] && (term[p] > term[me] || term[p] == term[me] && !voted[me]) && NAMES(COUNTED(p)) & BIT(me) \
     && POSITION(log[p]) >= POSITION(log[me]) && MAY_VOTE(me, p) && MAY_VOTE(p, p) && IS_COVERED(term[p]) -> \
   stepDown(me); term[me] = term[p]; voted[me] = true; votes[p] = votes[p] | BIT(me); checkCaughtUp(me) }
 
@@ -136,6 +145,7 @@ inline wipe() {
 #define FOLLOW(p) d_step { \
   PEER(p) && leads[p] && term[p] >= term[me] && !closed[me] && term[p] >= floorTerm[me] -> \
   stepDown(me); voted[me] = (voted[me] && term[p] == term[me]); term[me] = term[p]; log[me] = log[p]; \
+  widened = widened & ~BIT(me); \
   for (k : 1 .. LENGTH(log[p])) { holders[term[p] * 5 + k] = holders[term[p] * 5 + k] | BIT(me) }; \
   witnesses[p] = (marked[p] -> witnesses[p] | BIT(me) : 0); \
   checkCaughtUp(me) }
@@ -143,7 +153,7 @@ inline wipe() {
 #define HAS_ROOM(n) (leads[n] && LENGTH(log[n]) < ENTRIES)
 
 #define ASK_BARRIER(p) d_step { \
-  PEER(p) && !IS_SOUND(me) && HAS_ROOM(p) -> APPEND(p, STAGE(log[p])); barrier[me] = POSITION(log[p]) }
+  PEER(p) && !IS_SOUND(me) && HAS_ROOM(p) -> APPEND(p, NEXT_STAGE(p)); barrier[me] = POSITION(log[p]) }
 
 #ifdef OWN_ROSTER
 #define HEARD(other) roster[me]
@@ -200,6 +210,9 @@ inline commit(i) {
 #ifdef NEVER_ENDS
      assert(!(me == 3 && restarts && STAGE(entries) == LAST));
 #endif
+#ifdef NEVER_UNDONE
+     assert(!(me == 0 && STAGE(entries) == 2 && STAGE(PREFIX(entries, i - 1)) == 3));
+#endif
      reported[term[me]] = MAX(reported[term[me]], entries)
   :: else
   fi
@@ -226,13 +239,13 @@ inline commit(i) {
 active [N] proctype node() {
 end:
   do
-  :: d_step { CANDIDATES & after[STAGE(log[me])] & BIT(me) && !leads[me] && term[me] == 1 && !closed[me] ->
+  :: d_step { CANDIDATES & after[COUNTED(me)] & BIT(me) && !leads[me] && term[me] == 1 && !closed[me] ->
        term[me]++; voted[me] = true; votes[me] = BIT(me); checkCaughtUp(me) }
   EACH(VOTE_FOR)
-  :: d_step { IS_MAJORITY(votes[me], STAGE(log[me])) ->
+  :: d_step { IS_MAJORITY(votes[me], COUNTED(me)) ->
        assert(!(termsLed & BIT(term[me])) && STARTS_WITH(log[me], reported[1]));
        termsLed = termsLed | BIT(term[me]); votes[me] = 0; leads[me] = true }
-  :: d_step { HAS_ROOM(me) && LAST_TERM(log[me]) < term[me] -> APPEND(me, STAGE(log[me])) }
+  :: d_step { HAS_ROOM(me) && LAST_TERM(log[me]) < term[me] -> APPEND(me, NEXT_STAGE(me)) }
   EACH(FOLLOW)
   :: COMMIT(1)
   :: COMMIT(2)
@@ -246,7 +259,10 @@ end:
   :: d_step { told && !(told & BIT(me)) && !IS_MAJORITY(told, notice) ->
        told = told | BIT(me); roster[me] = MAX(roster[me], notice) }
 #endif
-  :: d_step { HAS_ROOM(me) && term[me] == 1 && STAGE(log[me]) < LAST && MAY_BEGIN -> told = 0; APPEND(me, STAGE(log[me]) + 1) }
+  :: d_step { HAS_ROOM(me) && term[me] == 1 && STAGE(log[me]) < LAST && MAY_BEGIN ->
+       told = 0; handed = STAGE(log[me]) + 1; APPEND(me, handed) }
+  :: d_step { CANDIDATES & BIT(me) && !leads[me] && term[me] == 1 && handed && roster[me] == handed &&
+       STAGE(log[me]) >= handed - 1 && after[COUNTED(me)] != 15 -> widened = widened | BIT(me) }
   :: d_step { HAS_ROOM(me) && STAGE(log[me]) & 1 && STAGE(committed[term[me]]) == STAGE(log[me]) ->
        APPEND(me, STAGE(log[me]) + 1) }
   :: d_step { leads[me] && HAS_ENDED && ENDED > roster[me] -> PUBLISH(ENDED) }

@@ -145,8 +145,19 @@ public interface Reply {
         }
     }
 
-    /** Part of a history. {@code next} is null in the last part. */
-    record Events(List<Event> events, @Nullable Integer next) {
+    /** Part of a history, with the latest changes of a cluster's {@code members}. {@code next} is null in the last part. */
+    record Events(
+            List<Event> events,
+            @Nullable Integer next,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ControlNodes.Change> members) {
+        public Events {
+            members = List.copyOf(Objects.requireNonNullElse(members, List.of()));
+        }
+
+        public Events(List<Event> events, @Nullable Integer next) {
+            this(events, next, List.of());
+        }
+
         public Events(List<Event> events) {
             this(events, null);
         }

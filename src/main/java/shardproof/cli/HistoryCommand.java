@@ -8,6 +8,7 @@ import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import shardproof.api.ControlNodes;
 import shardproof.api.Event;
 import shardproof.api.Reply;
 import shardproof.api.Request;
@@ -29,6 +30,7 @@ final class HistoryCommand extends JobCommand {
         Job job = load().job();
         Set<Integer> shards = Set.copyOf(scope.orAll(job));
         List<Event> events = new ArrayList<>();
+        List<ControlNodes.Change> members = List.of();
         try (Connection service = where.read()) {
             Integer only =
                     scope.given() && shards.size() == 1 ? shards.iterator().next() : null;
@@ -37,11 +39,12 @@ final class HistoryCommand extends JobCommand {
                 part.events().stream()
                         .filter(event -> shards.contains(event.shard()) || !scope.given())
                         .forEach(events::add);
+                members = scope.given() ? members : part.members();
                 from = part.next();
             }
         }
         if (json) {
-            JsonOutput.print(out(), new Reply.Events(events));
+            JsonOutput.print(out(), new Reply.Events(events, null, members));
             return ExitCode.OK;
         }
         var table = new Table("<>><<<", "TIME", "SHARD", "GENERATION", "EVENT", "ASKED BY", "CAUSE");
@@ -55,6 +58,7 @@ final class HistoryCommand extends JobCommand {
                     Objects.requireNonNullElse(event.cause(), ""));
         }
         table.print(out());
+        MembersCommand.printChanges(members, out());
         return ExitCode.OK;
     }
 }

@@ -1,6 +1,8 @@
 package shardproof.cli;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -49,17 +51,7 @@ final class MembersCommand {
             var nodes = new Table("<<<", "NODE", "URL", "STATE");
             members.nodes().forEach(node -> nodes.add(node.name(), node.url(), words(node.state())));
             nodes.print(out());
-            if (!members.changes().isEmpty()) {
-                var changes = new Table("<<<<", "TIME", "BY", "CHANGE", "OUTCOME");
-                members.changes()
-                        .forEach(change -> changes.add(
-                                change.time(),
-                                change.by(),
-                                (change.url() == null ? "remove " : "add ") + change.name(),
-                                words(change.outcome())));
-                say("");
-                changes.print(out());
-            }
+            printChanges(members.changes(), out());
             say("");
             say("Start control nodes with --controls " + members.controls());
             if (members.nodes().size() % 2 == 0) {
@@ -67,10 +59,24 @@ final class MembersCommand {
                         + (members.nodes().size() - 1) + ", so make their number odd.");
             }
         }
+    }
 
-        private static String words(Enum<?> value) {
-            return value.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    /** Prints a table below an empty line, or nothing if there is no change. */
+    static void printChanges(List<ControlNodes.Change> changes, PrintWriter out) {
+        if (!changes.isEmpty()) {
+            var table = new Table("<<<<", "TIME", "BY", "CHANGE OF CONTROL NODES", "OUTCOME");
+            changes.forEach(change -> table.add(
+                    change.time(),
+                    change.by(),
+                    (change.url() == null ? "remove " : "add ") + change.name(),
+                    words(change.outcome())));
+            out.println();
+            table.print(out);
         }
+    }
+
+    private static String words(Enum<?> value) {
+        return value.name().toLowerCase(Locale.ROOT).replace('_', ' ');
     }
 
     @Command(name = "list", description = "List the control nodes, and the latest changes.")

@@ -123,7 +123,7 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
         ReplicatedLog running = replica;
         return leading == null || running == null
                 ? leading
-                : new MembersService(name, running::members, revoked::contains, leading);
+                : new MembersService(name, running::members, running::roster, revoked::contains, leading);
     }
 
     @Override

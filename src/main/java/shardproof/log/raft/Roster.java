@@ -52,7 +52,11 @@ public record Roster(
      * @param joinsAt the newcomer's address, or null if the node leaves
      * @param by the credential that asked for it
      */
-    public record Change(String name, @Nullable String joinsAt, String by, String time, boolean undone) {}
+    public record Change(String name, @Nullable String joinsAt, String by, String time, boolean undone) {
+        public String request() {
+            return by + " has asked to " + (joinsAt == null ? "remove" : "add") + " the control node " + name + ".";
+        }
+    }
 
     public Roster {
         founders = ImmutableSortedSet.copyOf(founders);

@@ -347,10 +347,7 @@ final class ReplicaSupervisor {
     private static String describe(Roster roster) {
         Roster.Change change = roster.change();
         return "The control nodes are " + String.join(", ", roster.members().keySet()) + "."
-                + (change == null
-                        ? ""
-                        : " " + change.by() + " has asked to " + (change.joinsAt() == null ? "remove " : "add ")
-                                + change.name() + ".");
+                + (change == null ? "" : " " + change.request());
     }
 
     private String obstacleWhileOpen(List<PeerState> states, List<String> absent) {
