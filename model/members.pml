@@ -7,8 +7,9 @@
  * A node that starts cannot trust its log, so admission counts by the newest *roster* that it has heard of. The leader
  * publishes the odd roster, to a majority and the work store, before it logs that stage. It publishes an even one once an
  * entry of that stage is reported. The roster UNDONE has the members of stage FIRST, and follows a change that was given up.
- * As in Ratis, a new leader that finds an odd stage logs the next one at once. Once a change has been handed to Ratis, any
- * node may *widen*: it counts by stage 2, the larger side of either change, until its log grows, and logs that if it wins.
+ * As in Ratis, a new leader that finds an odd stage logs the next one at once. Once a change has been handed to Ratis, the
+ * node that joins or leaves may *widen*, and so may any that it is ahead of. Such a node counts by stage 2, the larger side of
+ * either change, until its log grows, and logs that stage if it wins.
  *
  * Checked: one leader a term; reported entries never conflict; a leader holds what earlier terms reported.
  * At most one disk is stale at once. With GHOSTS, a node that has been removed may also return with an empty disk.
@@ -20,6 +21,7 @@
  *   NO_NOTICE      the leader changes the members, and publishes a roster only afterwards
  *   OWN_ROSTER     a node that starts counts by the roster on its own disk
  *   FEW_KNOW       the leader goes on before a majority has the roster
+ *   GONE_STANDS    the leaver widens although its log has the members without it
  *   NEVER_ENDS     claims that no change is ever completed after a fault, with the newcomer as the leader
  *   NEVER_UNDONE   claims that the leaver never undoes its removal as the leader
  */
@@ -229,6 +231,14 @@ inline commit(i) {
 #define MAY_BEGIN (notice == STAGE(log[me]) + 1 && IS_MAJORITY(told, notice))
 #endif
 
+#define SUBJECT (handed == 1 -> 3 : 0)
+#define SUBJECT_IS_AHEAD (after[COUNTED(SUBJECT)] & BIT(SUBJECT) && POSITION(log[SUBJECT]) > POSITION(log[me]))
+#ifdef GONE_STANDS
+#define MAY_WIDEN (me == SUBJECT || SUBJECT_IS_AHEAD)
+#else
+#define MAY_WIDEN (me == SUBJECT -> STAGE(log[me]) != 4 : SUBJECT_IS_AHEAD)
+#endif
+
 #define ENDED STAGE(log[me])
 #define HAS_ENDED (reported[term[me]] && STAGE(reported[term[me]]) == ENDED && !(ENDED & 1))
 
@@ -262,7 +272,7 @@ end:
   :: d_step { HAS_ROOM(me) && term[me] == 1 && STAGE(log[me]) < LAST && MAY_BEGIN ->
        told = 0; handed = STAGE(log[me]) + 1; APPEND(me, handed) }
   :: d_step { CANDIDATES & BIT(me) && !leads[me] && term[me] == 1 && handed && roster[me] == handed &&
-       STAGE(log[me]) >= handed - 1 && after[COUNTED(me)] != 15 -> widened = widened | BIT(me) }
+       STAGE(log[me]) >= handed - 1 && after[COUNTED(me)] != 15 && MAY_WIDEN -> widened = widened | BIT(me) }
   :: d_step { HAS_ROOM(me) && STAGE(log[me]) & 1 && STAGE(committed[term[me]]) == STAGE(log[me]) ->
        APPEND(me, STAGE(log[me]) + 1) }
   :: d_step { leads[me] && HAS_ENDED && ENDED > roster[me] -> PUBLISH(ENDED) }

@@ -257,12 +257,12 @@ public final class RatisServer implements AutoCloseable {
         return voters().after().contains(name);
     }
 
-    /** Lets a node that joins or leaves stand, once its leader has fallen silent. See {@link Voters#widen}. */
+    /** Lets a node that joins or leaves stand, once its leader has fallen silent. See {@link Voters#takePart}. */
     public void becomeVoterIf(BooleanSupplier mayStand) {
         if (!isVoter() && rejoining.isLeaderSilent() && mayStand.getAsBoolean()) {
             voters.turn.lock();
             try {
-                voters.widen(name, last());
+                voters.takePart(name, last());
             } finally {
                 voters.turn.unlock();
             }

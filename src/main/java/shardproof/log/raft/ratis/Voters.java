@@ -113,13 +113,20 @@ final class Voters {
         }
     }
 
+    /** Lets this node stand, unless its log shows its removal to be complete. The cluster may no longer ask it then. */
+    void takePart(String name, Position ownLast) {
+        if (!roster.get().members().containsKey(name) || current().before().contains(name)) {
+            widen(name, ownLast);
+        }
+    }
+
     /**
      * The node that joins or leaves may be left with the best log, and Ratis lets it neither stand nor be voted for. So
      * this node counts by the change's larger side, until the next entry arrives. Each majority of that side meets each of
      * the other. If this node wins, it logs that side, which completes an addition and undoes a removal. The caller holds
      * the {@link #turn}, and its log reaches the roster's barrier.
      */
-    void widen(String subject, Position ownLast) {
+    private void widen(String subject, Position ownLast) {
         Map<String, String> larger = roster.get().addresses();
         synchronized (division.get()) {
             Set<String> counted = current().after();
