@@ -1,5 +1,6 @@
 package shardproof.log.raft.replica;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -92,7 +93,12 @@ public final class MemberChanges {
 
     /** Fails with a {@link BadInputException} if the node was not added, and otherwise only as the log does. */
     public CompletableFuture<View> add(String node, String address, String by) {
-        return inTurn(() -> join(node, address, by)).thenCompose(_ -> view());
+        return add(node, address, by, PATIENCE);
+    }
+
+    @VisibleForTesting
+    CompletableFuture<View> add(String node, String address, String by, Duration patience) {
+        return inTurn(() -> join(node, address, by, patience)).thenCompose(_ -> view());
     }
 
     /** The same. A leader that is to go hands over and fails, so that its successor removes it. */
@@ -125,7 +131,7 @@ public final class MemberChanges {
                 work -> Thread.ofPlatform().name("log-members").daemon().start(work));
     }
 
-    private void join(String node, String address, String by) {
+    private void join(String node, String address, String by, Duration patience) {
         Roster roster = membership.roster();
         if (address.equals(roster.members().get(node))
                 || address.equals(membership.addresses().get(node))) {
@@ -135,7 +141,7 @@ public final class MemberChanges {
         refuse(refused, objectionToAdding(roster, node, address));
         membership.invite(node, address);
         peers.hangUp(node);
-        await(refused, () -> obstacleOf(node, address));
+        await(refused, patience, () -> obstacleOf(refused, node, address));
         var change = change(node, address, by);
         requireMajorities(refused, change);
         carryOut(refused, change);
@@ -158,13 +164,13 @@ public final class MemberChanges {
                 : Optional.of("a cluster has at most " + MOST_MEMBERS + " control nodes, so remove one first");
     }
 
-    private Optional<String> obstacleOf(String newcomer, String address) {
+    private Optional<String> obstacleOf(String refused, String newcomer, String address) {
         Optional<PeerState> state = peers.ask(newcomer, null).join();
         if (state.isEmpty()) {
-            return Optional.of(peers.refusalBy(newcomer)
-                    .map(reason -> "it refuses the cluster: " + reason)
-                    .orElse("no control node of that name answers at " + address + ", its port for the log. Start it"
-                            + " first, with an empty folder and a credential for that host"));
+            // No wait would mend its settings.
+            refuse(refused, peers.refusalBy(newcomer).map(reason -> "it refuses the cluster: " + reason));
+            return Optional.of("no control node of that name answers at " + address + ", its port for the log. Start it"
+                    + " first, with an empty folder and a credential of this cluster for that host");
         }
         if (state.get().floor() == null || !state.get().epoch().equals(replica.epoch())) {
             return Optional.of("it answers, but has not been admitted. Its log says what it waits for");
@@ -240,7 +246,7 @@ public final class MemberChanges {
         }
         membership.hear(next);
         try {
-            await(refused, () -> unawareOf(next));
+            await(refused, PATIENCE, () -> unawareOf(next));
             replica.ratis()
                     .reconfigure(
                             term,
@@ -308,10 +314,10 @@ public final class MemberChanges {
         return new View(membership.roster(), membership.addresses(), current, silent);
     }
 
-    private void await(String refused, Supplier<Optional<String>> obstacle) {
+    private void await(String refused, Duration patience, Supplier<Optional<String>> obstacle) {
         var waited = Stopwatch.createStarted();
         for (Optional<String> found = obstacle.get(); found.isPresent(); found = obstacle.get()) {
-            if (waited.elapsed().compareTo(PATIENCE) > 0) {
+            if (waited.elapsed().compareTo(patience) > 0) {
                 refuse(refused, found);
             }
             pause();

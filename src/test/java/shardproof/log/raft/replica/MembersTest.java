@@ -27,7 +27,6 @@ import shardproof.log.raft.replica.TestCluster.Node;
 
 /** Every node restarts with the settings that it first had, which name no later member. */
 @Tag("slow")
-@Execution(CONCURRENT)
 class MembersTest {
     private TestCluster cluster;
     private Node a;
@@ -51,6 +50,7 @@ class MembersTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void everyFounderIsReplacedAndTheirOldDisksOpenNothing() throws IOException {
         cluster.writeUntilSnapshot(cluster.write());
         List<Node> founders = List.of(a, b, c);
@@ -83,6 +83,7 @@ class MembersTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aNodeThatMissedTheChangesVotesForTheNewcomer() throws IOException {
         c.stop();
         Node d = added();
@@ -100,6 +101,7 @@ class MembersTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void twoOldMembersDoNotOutvoteTheNewOnes() throws IOException {
         a.backUp();
         b.stop();
@@ -121,6 +123,7 @@ class MembersTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aRevokedNodeIsReplacedAndOneMoreMayFail() throws IOException {
         c.stop();
         cluster.revoked.add(c.name);
@@ -134,6 +137,7 @@ class MembersTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void unsafeChangesAreRefused() throws IOException {
         assertRefused(() -> cluster.remove(a), "add its successor first");
         assertRefused(() -> cluster.change(members -> members.remove("x", "ana")), "the control nodes are control-0");
@@ -148,6 +152,7 @@ class MembersTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aRemovalThatWouldLeaveNoMajorityIsRefused() throws IOException {
         Node d = added();
         Node e = added();
@@ -160,15 +165,25 @@ class MembersTest {
     }
 
     @Test
-    void aNewcomerThatNeverAnswersChangesNothing() {
+    @Execution(CONCURRENT)
+    void aNewcomerThatNeverAnswersOrThatRefusesChangesNothing() throws IOException {
         Node d = cluster.newcomer();
+        String address = cluster.link(d, d).address();
 
-        assertRefused(() -> cluster.add(d), "no control node of that name answers");
+        assertRefused(
+                () -> cluster.change(members -> members.add(d.name, address, "ana", Duration.ofSeconds(2))),
+                "no control node of that name answers");
+        d.release = "another";
+        d.start();
+        assertRefused(
+                () -> cluster.change(members -> members.add(d.name, address, "ana", Duration.ofDays(1))),
+                "it refuses the cluster: it runs the release another");
 
         assertThat(a.replica.roster().followsAChange()).isFalse();
     }
 
     @Test
+    @Execution(CONCURRENT)
     void theAdditionOfANodeThatDiesWhileItCatchesUpIsUndoneAndCanBeRepeated() throws IOException {
         cluster.writeUntilSnapshot(cluster.write());
         Node d = cluster.newcomer();
@@ -191,6 +206,7 @@ class MembersTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aRecoveryFromABackupGoesOnWithThePresentMembers() throws IOException {
         c.backUp();
         Node d = added();
@@ -212,6 +228,7 @@ class MembersTest {
     }
 
     @ParameterizedTest
+    @Execution(CONCURRENT)
     @ValueSource(booleans = {false, true})
     void theLeaderDiesWhileOnlyTheLeaverHoldsTheChange(boolean othersRestart) throws IOException {
         added();
@@ -227,6 +244,7 @@ class MembersTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void allNodesDieWhileOnlyTheNewcomerHoldsTheChangeAndTheLeaderStaysAway() throws IOException {
         Node leader = cluster.write();
         Node d = cluster.newcomer();
