@@ -54,6 +54,24 @@ With every node a candidate, or with the marks and every node struck, the runs h
 | `LeaderStateImpl.checkProgress` | A newcomer's first answer is overdue before it is asked, given our leader's patience. | It gets 20 s. |
 | `ServerImplUtils` | A server refuses to load in a group that lacks it. This one was found by a test, as a newcomer that never answered once the store had a roster. | The empty log's voters include the node itself. |
 
+## The node that joins or leaves may lead
+
+At first, that node could be left with the best log and no way to be elected. We had thought that stopping it would help. It does not when four become three, since the other two are no majority of four. Three tests of this waited their whole minute.
+
+| Option | Outcome |
+|---|---|
+| It votes whatever its log | Safe only for an even number of members, and nodes that restart still take their floors from it. Not built. |
+| A voter counts by other members for the length of one vote | Ratis waits for its timer's thread inside a vote, and that thread wants the same lock. Not built. |
+| It counts by both sides, the larger as the new one | Dropped on reading Ratis: a new leader's first entry has only the new side, and must equal any configuration at its index. |
+| **It counts by the larger side, and so does each voter that it is ahead of** | Each majority of that side meets each of the other. A winner logs that side, so a removal is undone, and the client repeats it. |
+
+The third row showed that **the model had differed from the code:** its new leader kept both sides until they were committed. It now logs the new side at once, as Ratis does, which is safe only because one node changes at a time.
+
+The model then refuted our first rule (`GONE_STANDS`). A leaver whose log already lacked its name stood all the same, a node voted for it and lost its disk, and that node's poll no longer asked the leaver. Two nodes led one term.
+We had believed that Ratis never sends a leaver that entry. But a leader that is elected in mid-change keeps its sender to the leaver for the whole term. So such a leaver does not stand.
+
+The counts of states above are from before these edits. The model still leaves out that a node which lacks the roster's barrier counts by the roster.
+
 ## Runs
 
 All ran once, on four cores of a VM with a load of 40 to 70, which they shared with tests or a compiler.
@@ -71,6 +89,6 @@ So most of the time again goes before the first election, as [the earlier profil
 
 ## What stays
 
-- If the leader dies in the instant in which only the joining or leaving node holds the change's entry, that node has the best log and cannot be elected. The cluster may then wait until the leader is back, or that node is stopped. No test has met this.
+- A leader dies in the middle of a removal and returns, and its successor dies when only the leaver has its first entry. The leaver then has the best log and must not stand, so four nodes wait for that successor. This is by reasoning, and no test has met it.
 - A roster in the work store is believed, like a mark. Whoever can write there can stop the cluster, as with a mark of a later epoch.
-- The last 20 changes are shown by `members list`, and each node logs them. They are not in the ledger, so no bundle has them.
+- The last 20 changes are shown by `members list` and `history`, and each node logs them. They are not in the ledger, so no bundle has them.
