@@ -794,7 +794,9 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 
 ## `log.raft.admission`
 
+- [A newcomer that listed only itself was advised to recover, and that shut the live cluster](newcomer-recovers-over-live-cluster.md)
 - [A recovery dropped the log of a paused node](recover-discards-paused-newest-log.md)
+- [A name that was left out of `--controls` founded a cluster of two](two-nodes-found-a-cluster.md)
 
 ## `log.raft.ratis`
 
@@ -820,6 +822,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [Old marks that landed after a wipe passed for the latest](late-marks-of-two-nodes.md)
 - [A leader that alone has lost the work store keeps leading](leader-cut-from-store-keeps-leading.md)
 - [A leader resigned when its follower was late by 0.6 s](leader-resigns-at-a-hitch.md)
+- [One death in a change of the members silenced the cluster](leaver-with-best-log-silences-cluster.md)
 - [A new cluster of one control node asks for a recovery](lone-node-elects-itself-before-joining.md)
 - [A lone control node on an old disk opened after a few restarts](lone-node-outgrows-its-mark.md)
 - [A test took marks without anchors for complete ones](marks-test-takes-adrift-marks.md)

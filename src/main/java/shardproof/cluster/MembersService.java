@@ -23,7 +23,12 @@ final class MembersService implements Service {
     private final Predicate<String> isRevoked;
     private final Service rest;
 
-    MembersService(String leader, Supplier<MemberChanges> changes, Supplier<Roster> roster, Predicate<String> isRevoked, Service rest) {
+    MembersService(
+            String leader,
+            Supplier<MemberChanges> changes,
+            Supplier<Roster> roster,
+            Predicate<String> isRevoked,
+            Service rest) {
         this.leader = leader;
         this.changes = changes;
         this.roster = roster;

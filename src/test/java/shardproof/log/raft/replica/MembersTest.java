@@ -276,7 +276,8 @@ class MembersTest {
                 .roster()
                 .beginning(new Roster.Change(subject.name, joinsAt, "ana", "", false), 0, barrier);
         cluster.nodes.forEach(node -> node.awaitLoaded().membership().hear(next));
-        var members = Maps.filterKeys(leading.membership().addresses(), next.quorum().after()::contains);
+        var members =
+                Maps.filterKeys(leading.membership().addresses(), next.quorum().after()::contains);
         var _ = CompletableFuture.runAsync(
                 () -> ratis.reconfigure(barrier.term(), members, Duration.ofMinutes(1)), Thread::startVirtualThread);
         cluster.await("the change's entry", () -> {
