@@ -20,7 +20,7 @@ final class RecordBuffer {
     /** So many blocks are classed at once. */
     private static final int RUN_BLOCKS = 32;
 
-    private static final int USUAL_BYTES = 256 << 10;
+    static final int USUAL_BYTES = 256 << 10;
     private static final int MOST_BATCH_FIELDS = 32 << 10;
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
 

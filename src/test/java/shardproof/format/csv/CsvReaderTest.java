@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.format.FileFormat.Compression;
@@ -213,6 +214,25 @@ class CsvReaderTest {
                     .isEqualTo(Code.VALUE_INVALID);
         } else {
             assertThat(CsvFiles.read(reader, file, options)).containsExactly(List.of(value));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Punctuation.BLOCK_BYTES, RecordBuffer.USUAL_BYTES})
+    void anEdgeMayLieBeforeAnyByte(int edge) throws FileFault {
+        String sound = "1,\"é\"\"\r\n😀\"\r\n\n2,\n3,\"\"\n";
+        for (int shift = 0; shift <= utf8(sound).length; shift++) {
+            String filler = "x".repeat(edge - shift - "0,\n".length());
+            String start = "0," + filler + "\n";
+
+            List<List<String>> rows = read(utf8(start + sound), BARE, Compression.NONE);
+            assertThat(rows.subList(1, rows.size()))
+                    .as("shift %d", shift)
+                    .containsExactly(List.of("1", "é\"\r\n😀"), asList("2", null), List.of("3", ""));
+            for (String damaged : List.of("1,a\rb\n", "1,\"a\"b\n", "1,a\"b\"\n", "1,a\n2,b", "1,\"a\n")) {
+                assertThatThrownBy(() -> read(utf8(start + damaged), BARE, Compression.NONE), "shift %d", shift)
+                        .isInstanceOf(FileFault.class);
+            }
         }
     }
 
