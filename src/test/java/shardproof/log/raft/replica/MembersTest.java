@@ -227,6 +227,54 @@ class MembersTest {
         cluster.remove(added());
     }
 
+    @Test
+    @Execution(CONCURRENT)
+    void noChangeIsLoggedBeforeTheWorkStoreAndAMajorityHaveItsRoster() throws IOException {
+        Node d = added();
+        cluster.agreed();
+        Node leader = cluster.write();
+        List<Node> others = cluster.besides(leader, d);
+        hookAll((method, arguments, request) -> {
+            if (isRosterWrite(method, arguments)) {
+                throw new IOException("no room");
+            }
+            return request.call();
+        });
+        assertRefused(() -> cluster.remove(d), "the work store takes no write");
+
+        var announcing = new CompletableFuture<Void>();
+        var deaf = new CompletableFuture<Void>();
+        hookAll((method, arguments, request) -> {
+            if (isRosterWrite(method, arguments)
+                    && !Thread.currentThread().getName().equals("log-mark-reader")) {
+                announcing.complete(null);
+                deaf.join();
+            }
+            return request.call();
+        });
+        var removing = CompletableFuture.runAsync(() -> cluster.remove(d), Thread::startVirtualThread);
+        cluster.await("the announcement", announcing::isDone);
+        // These locks keep the two from hearing a roster, while their logs go on.
+        synchronized (others.getFirst().awaitLoaded().membership()) {
+            synchronized (others.getLast().awaitLoaded().membership()) {
+                deaf.complete(null);
+                TestCluster.sleep(2000);
+                assertThat(leader.awaitLoaded().ratis().voters().after()).contains(d.name);
+            }
+        }
+
+        removing.join();
+        assertVoters(List.of(a, b, c));
+    }
+
+    private void hookAll(TestCluster.StoreHook hook) {
+        cluster.nodes.forEach(node -> node.hook = hook);
+    }
+
+    private static boolean isRosterWrite(String method, Object[] arguments) {
+        return method.equals("write") && arguments[0].toString().endsWith(".roster");
+    }
+
     @ParameterizedTest
     @Execution(CONCURRENT)
     @ValueSource(booleans = {false, true})
