@@ -3,6 +3,7 @@ package shardproof.reconcile;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.LongStream;
 import shardproof.scan.RowBatch;
 import shardproof.workstore.Block;
@@ -31,11 +33,20 @@ public final class LaterKeys implements AutoCloseable {
     /** A small run comes whole with the first request. */
     private static final int AHEAD_BYTES = 64 << 10;
 
+    /** To join a file costs about as much as to go through so many keys for it, and so many more for each of its rows. */
+    private static final long KEYS_PER_FILE = 4L * BLOCK_KEYS;
+
+    private static final long KEYS_PER_ROW = 8;
+
+    /** To go through so many keys takes about ten seconds. */
+    private static final long MOST_EXCESS_KEYS = 1 << 26;
+
     private final Scratch scratch;
     private final Map<Integer, List<Ref>> runsByShard;
     private final long budgetBytes;
     private final Map<Integer, List<Piece>> piecesByShard = new HashMap<>();
     private final Map<Piece, long[]> held = new HashMap<>();
+    private final Map<Integer, Long> excessByShard = new HashMap<>();
     private long heldBytes;
 
     /** One block, whose keys each have so many {@code words} before their fingerprint. */
@@ -143,6 +154,25 @@ public final class LaterKeys implements AutoCloseable {
                         _ -> AHEAD_BYTES,
                         this::piecesOf,
                         piecesByShard::put);
+    }
+
+    /**
+     * Forgets the keys of the shards that a join would decide sooner, and returns those. Random keys lie in the extent of every
+     * file, so a search for them costs their number times that of the opened {@code files}.
+     */
+    public Set<Integer> giveUpCostly(List<FileRecord> files) {
+        for (FileRecord file : files) {
+            KeyExtent extent = KeyExtent.of(file);
+            file.digests().orElse(Map.of()).forEach((shard, rows) -> {
+                long blocks = piecesByShard.getOrDefault(shard, List.of()).stream()
+                        .filter(piece -> extent.overlaps(piece.extent()))
+                        .count();
+                excessByShard.merge(shard, blocks * BLOCK_KEYS - KEYS_PER_FILE - KEYS_PER_ROW * rows.count(), Long::sum);
+            });
+        }
+        Set<Integer> costly = Set.copyOf(Maps.filterValues(excessByShard, keys -> keys > MOST_EXCESS_KEYS).keySet());
+        costly.forEach(shard -> piecesByShard.put(shard, List.of()));
+        return costly;
     }
 
     /** The ascending fingerprints of the keys that lie in an opened file's extent. Empty if they are too many to hold. */

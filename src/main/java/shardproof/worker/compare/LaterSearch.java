@@ -73,6 +73,7 @@ final class LaterSearch implements RowScanner.RowFilter {
         for (Task.Stored scan : task.scans()) {
             List<FileRecord> files = FileRecord.read(stores.scratch().open(scan.summary()));
             keys.openFor(files);
+            undecided.addAll(keys.giveUpCostly(files));
             Map<Integer, Optional<FileKeys.Match>> toRead = new HashMap<>();
             for (List<FileRecord> group : candidates(files)) {
                 for (FileKeys index : FileKeys.read(stores.scratch(), scan.index(), group)) {

@@ -75,6 +75,22 @@ class LateRowsTest extends OnSite {
         assertThat(site.takeReads()).noneMatch(path -> path.contains("workspace=4"));
     }
 
+    /** Every file's extent holds nearly all later keys, as with random ones, and a search would sort them for each file. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void manyKeysInTheExtentsOfManyFilesAreJoinedInstead(boolean repeats) throws IOException {
+        List<Row> late = new ArrayList<>(ids(IntStream.range(5001, 205_001)));
+        for (int file = 0; file < 400; file++) {
+            site.write(LATE + file, List.of(late.get(file), late.get(late.size() - 1 - file)));
+        }
+        late.addAll(400, repeats ? List.of(Row.of(1, 8).withBody("late")) : List.of());
+        site.write(LATE, late.subList(400, late.size() - 400));
+        site.write("source/shard=1/late", late);
+
+        assertThat(Site.code(site.verify(), 1)).isEqualTo(repeats ? Code.RELEASED_ROWS_AT_RISK : null);
+        assertThat(site.counter("extractTasks")).isPositive();
+    }
+
     /** The digests fit each time. The released row lies in its old file, in a file of its own, or among the later rows. */
     @ParameterizedTest
     @CsvSource({"2, old", "4000, old", "2468, old", "2468, alone", "2468, late"})
