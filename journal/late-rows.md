@@ -64,6 +64,6 @@ A column with a dictionary of several values still takes that loop, at about 5 n
 
 - **The later source rows are read twice.** A source scan keeps only fingerprints, and the extents need the keys' own words.
 - A file that mixes owed and later rows has its matching row groups read a second time. That is the excess over 1.0 above.
-- Random keys in files that mix many tenants get no help from extents. Beyond some ten thousand later keys a shard, all their keys are read, as before.
+- Random keys in files that mix many tenants get no help from extents. Beyond some ten thousand later keys a shard, all their keys are read, as before. Where the search would take longer than a join, it [gives up](bugs/top-up-sorts-keys-for-each-file.md).
 - The search reads every file's record, and a day's scans still rewrite the summaries that they touch. Both are traffic of the work store that grows with the archive.
 - Accepted rows, rows under an open erasure and a stopped script's table still have all their keys joined, since nothing shows that their keys are unique.
