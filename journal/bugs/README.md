@@ -479,6 +479,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [Misplaced rows were listed without saying that the archive lacks them](misplaced-without-archive-copy.md)
 - [Under the highest cap, some misplaced rows had no `archiveCopy`](misplaced-without-copy-at-high-cap.md)
 - [Another job's verdict voided a MISMATCH](other-job-voids-a-mismatch.md)
+- [A top-up of many random keys cost their number times that of the files](top-up-sorts-keys-for-each-file.md)
 
 ## `control.listing`
 

@@ -167,10 +167,12 @@ public final class LaterKeys implements AutoCloseable {
                 long blocks = piecesByShard.getOrDefault(shard, List.of()).stream()
                         .filter(piece -> extent.overlaps(piece.extent()))
                         .count();
-                excessByShard.merge(shard, blocks * BLOCK_KEYS - KEYS_PER_FILE - KEYS_PER_ROW * rows.count(), Long::sum);
+                excessByShard.merge(
+                        shard, blocks * BLOCK_KEYS - KEYS_PER_FILE - KEYS_PER_ROW * rows.count(), Long::sum);
             });
         }
-        Set<Integer> costly = Set.copyOf(Maps.filterValues(excessByShard, keys -> keys > MOST_EXCESS_KEYS).keySet());
+        Set<Integer> costly = Set.copyOf(Maps.filterValues(excessByShard, keys -> keys > MOST_EXCESS_KEYS)
+                .keySet());
         costly.forEach(shard -> piecesByShard.put(shard, List.of()));
         return costly;
     }
