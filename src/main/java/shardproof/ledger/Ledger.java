@@ -23,6 +23,7 @@ import shardproof.common.Json;
 import shardproof.log.Machine;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.RevivedRemainders;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.task.Chunk;
 import tools.jackson.core.JacksonException;
@@ -344,11 +345,13 @@ public final class Ledger implements Machine {
 
     private JobLedger view(String name) {
         JobLedger job = held.jobs.get(name);
-        return held.isMended() && job.isObliged()
+        boolean mended = held.isMended() && job.isObliged();
+        return mended && !held.precedesCheckpoints()
                 ? job
                 : converted.computeIfAbsent(name, _ -> {
                     JobLedger copy = job.isObliged() ? new JobLedger(job.stored()) : job.converted();
-                    copy.custody.owed = new FormerHistory(held.jobs, copy).mended();
+                    copy.custody.owed =
+                            RevivedRemainders.marked(mended ? copy.owed() : new FormerHistory(held.jobs, copy).mended());
                     return copy;
                 });
     }

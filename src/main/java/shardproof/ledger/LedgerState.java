@@ -15,6 +15,7 @@ import shardproof.job.Job;
 import shardproof.ledger.upgrade.ForgottenSources;
 import shardproof.rules.Decision;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.RevivedRemainders;
 
 /** All that the {@link Ledger} holds. It hands each entry to the part that it is about, and knows nothing of threads. */
 final class LedgerState {
@@ -79,7 +80,12 @@ final class LedgerState {
         return new CustodyLedger.Stored(ForgottenSources.custody(bequeathed, kept), Fence.START, Set.of(), false);
     }
 
-    /** Whether every job's custody follows today's rules. */
+    /** Whether no entry of format 12 has taken effect yet. */
+    boolean precedesCheckpoints() {
+        return lineage.entries() == 0;
+    }
+
+    /** Whether every job's custody follows the rules of format 10. */
     boolean isMended() {
         return custody != null && custody.isMended();
     }
@@ -136,6 +142,9 @@ final class LedgerState {
             bequeathed.clear();
             if (version >= Entry.UNMIXED) {
                 custody.mend();
+            }
+            if (version >= Entry.CHECKPOINTED && precedesCheckpoints()) {
+                jobs.all().forEach(job -> job.custody.owed = RevivedRemainders.marked(job.owed()));
             }
         }
     }

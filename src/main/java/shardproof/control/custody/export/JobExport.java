@@ -34,6 +34,7 @@ import shardproof.ledger.upgrade.Permit;
 import shardproof.rules.Release;
 import shardproof.rules.Terms;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.RevivedRemainders;
 import shardproof.rules.custody.ForgottenRule;
 import shardproof.rules.custody.Obligation;
 import shardproof.task.JobContext;
@@ -69,6 +70,7 @@ public record JobExport(
 
     private static final int FIRST_WITH_CUSTODY = 5;
     private static final int FIRST_MENDED = 9;
+    private static final int FIRST_WITH_LASTING_MARKS = 10;
 
     private record Header(int version) {}
 
@@ -131,9 +133,11 @@ public record JobExport(
 
     /** What the job owes. An earlier format owes exactly what the ledger that wrote it would, once it is converted. */
     public Custody owed() {
-        return custody != null
-                ? isFormer() ? custody.mended() : custody.content()
-                : OldExports.custody(context, releases, certified, unaccounted.keySet());
+        if (custody == null) {
+            return OldExports.custody(context, releases, certified, unaccounted.keySet());
+        }
+        Custody signed = isFormer() ? custody.mended() : custody.content();
+        return version < FIRST_WITH_LASTING_MARKS ? RevivedRemainders.marked(signed) : signed;
     }
 
     /** The same for a ledger, which signs each release that has no origin. */

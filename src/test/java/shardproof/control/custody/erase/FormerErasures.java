@@ -29,6 +29,16 @@ record FormerErasures(Path saved, Path scratch) {
                 site.audit();
             });
         }
+        stories.tell("withdrawn", true, site -> {
+            String mistaken = site.erase(1);
+            site.putLate(2);
+            site.gate(true, null);
+            site.delete("source");
+            site.erase(2);
+            site.delete("archive/2-");
+            site.audit();
+            site.withdraw(mistaken);
+        });
     }
 
     private void tell(String name, boolean release, Consumer<MemorySite> story) throws IOException {

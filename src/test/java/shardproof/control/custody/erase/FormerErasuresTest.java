@@ -2,6 +2,8 @@ package shardproof.control.custody.erase;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -126,6 +128,28 @@ class FormerErasuresTest {
                 .singleElement()
                 .asString()
                 .contains(ids.getFirst());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ledger", "its bundle", "a new bundle"})
+    void theRowsOfAClosedOneFailTheAuditAlthoughAnEarlierOneWasWithdrawn(String from) throws IOException {
+        open("withdrawn");
+        if (!from.equals("ledger")) {
+            byte[] export = from.equals("its bundle")
+                    ? Files.readAllBytes(stories.getPath("withdrawn/export.json"))
+                    : site.export();
+            site.close();
+            MoreFiles.deleteRecursively(state.resolve("ledger"), RecursiveDeleteOption.ALLOW_INSECURE);
+            var objects = site.store.objects;
+            site = new MemorySite(state, null);
+            site.store.objects.putAll(objects);
+            site.restore(export);
+        }
+        passes();
+
+        site.put("archive", 2);
+
+        assertThat(Site.verdicts(site.audit())).containsExactly(Verdict.MISMATCH);
     }
 
     @ParameterizedTest
