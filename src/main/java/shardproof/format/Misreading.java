@@ -54,7 +54,8 @@ public enum Misreading {
     UUID_RANGE(
             "the table has bounds or partitions of these UUIDs, and a DELETE by a range compares them as signed numbers",
             "Set the table's properties write.metadata.metrics.column.NAME=counts and"
-                    + " write.parquet.stats-enabled.column.NAME=false, partition by it only in buckets, and have Spark rewrite the file",
+                    + " write.parquet.stats-enabled.column.NAME=false, partition by it only in buckets,"
+                    + " and have Spark run rewrite_data_files with the option rewrite-all",
             SPARK),
     BOUNDED_NAN(
             "it holds NaN, which lies above its greatest value",

@@ -76,11 +76,11 @@ public sealed interface ProbeTask<R extends Result> extends Task<R> {
     /**
      * Asks whether replication may carry the deletion of any of these sources to its archive.
      *
-     * @param emptied further pairs, whose sources were last listed as empty. Their stores may have been shut down since.
+     * @param cleared further pairs, whose sources have passed a gate. Their stores may have been shut down since.
      * @param profiles by folder, those that other jobs name
      */
     @JsonTypeName("find-replicas")
-    record FindReplicas(List<MirroredFolders> folders, List<MirroredFolders> emptied, Map<String, String> profiles)
+    record FindReplicas(List<MirroredFolders> folders, List<MirroredFolders> cleared, Map<String, String> profiles)
             implements ProbeTask<ProbeResult.Replicas> {}
 
     /** Looks for a few seconds for archive objects that need restoring. It answers with one sentence if it finds any. */

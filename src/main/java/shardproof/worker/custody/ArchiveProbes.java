@@ -85,7 +85,7 @@ record ArchiveProbes(TaskContext context) {
 
     ProbeResult.Replicas findReplicas(ProbeTask.FindReplicas task) throws IOException {
         var search = new ReplicaSearch(context.reaching(task.profiles()).store);
-        return ask(() -> search.find(task.folders(), task.emptied()));
+        return ask(() -> search.find(task.folders(), task.cleared()));
     }
 
     private void requireOwnFiles() throws IOException {

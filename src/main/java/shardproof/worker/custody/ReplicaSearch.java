@@ -23,14 +23,14 @@ record ReplicaSearch(Store store) {
     /** So many files of a folder are asked whether they are replicas, where the store shows no rules. */
     private static final int SAMPLE = 16;
 
-    /** The stores of the {@code emptied} sources may have been shut down, so their failure does not end the search. */
-    ProbeResult.Replicas find(List<MirroredFolders> pairs, List<MirroredFolders> emptied) throws IOException {
+    /** The stores of the {@code cleared} sources may have been shut down, so their failure does not end the search. */
+    ProbeResult.Replicas find(List<MirroredFolders> pairs, List<MirroredFolders> cleared) throws IOException {
         List<String> dangers = new ArrayList<>();
         Set<String> silent = new ConcurrentSkipListSet<>();
         Set<MirroredFolders> live = Set.copyOf(pairs);
         ReadAhead.forPath(Stores.S3_SCHEME)
                 .forEach(
-                        Stream.concat(pairs.stream(), emptied.stream())
+                        Stream.concat(pairs.stream(), cleared.stream())
                                 .distinct()
                                 .toList(),
                         _ -> 0,
@@ -39,7 +39,7 @@ record ReplicaSearch(Store store) {
         return new ProbeResult.Replicas(dangers.isEmpty() ? null : dangers.getFirst(), List.copyOf(silent));
     }
 
-    private Optional<String> danger(MirroredFolders pair, boolean emptied, Set<String> silent) throws IOException {
+    private Optional<String> danger(MirroredFolders pair, boolean cleared, Set<String> silent) throws IOException {
         Listing listing = store.listing();
         Optional<List<StoredFile>> copies = firstFiles(listing, pair.archive());
         if (isEmpty(copies)) {
@@ -49,7 +49,7 @@ record ReplicaSearch(Store store) {
         try {
             originals = firstFiles(listing, pair.source());
         } catch (IOException e) {
-            if (!emptied) {
+            if (!cleared) {
                 throw e;
             }
             LoggerFactory.getLogger(ReplicaSearch.class).debug("{} does not answer", pair.source(), e);

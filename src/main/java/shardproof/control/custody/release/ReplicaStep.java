@@ -45,7 +45,7 @@ final class ReplicaStep {
     private final Candidates candidates;
     private final Session session;
     private final Set<MirroredFolders> pairs = new LinkedHashSet<>();
-    private final Set<MirroredFolders> emptied = new LinkedHashSet<>();
+    private final Set<MirroredFolders> clearedPairs = new LinkedHashSet<>();
     private final Map<String, String> profiles = new HashMap<>();
 
     /** By a source's folder, the obligations that let it be deleted. */
@@ -77,9 +77,8 @@ final class ReplicaStep {
                 .toList();
         sources.stream().filter(source -> source.look().get().isNeeded()).forEach(source -> add(pairs, source, own));
         for (Obligation owed : Collections2.filter(covering, Obligation::covers)) {
-            boolean deleted = CoveredTwins.isDeleted(session.ledger.find(owed.job()), owed);
             sourceOf(owed).ifPresent(source -> {
-                add(deleted ? emptied : pairs, source, own);
+                add(clearedPairs, source, own);
                 MirroredFolders.of(source.path(), own.path()).ifPresent(pair -> clearedBy.put(pair.source(), owed));
             });
         }
@@ -90,11 +89,11 @@ final class ReplicaStep {
                 .filter(home -> !home.path().equals(job.archivePath()))
                 .map(home -> recorded(home.path(), home.settings(), home.place()))
                 .forEach(home -> sources.forEach(source -> add(pairs, source, home)));
-        if (pairs.isEmpty() && emptied.isEmpty()) {
+        if (pairs.isEmpty() && clearedPairs.isEmpty()) {
             return Futures.done();
         }
         return look.run(
-                        new ProbeTask.FindReplicas(List.copyOf(pairs), List.copyOf(emptied), profiles),
+                        new ProbeTask.FindReplicas(List.copyOf(pairs), List.copyOf(clearedPairs), profiles),
                         first -> first.danger() == null,
                         (first, second) -> new ProbeResult.Replicas(
                                 second.danger(),

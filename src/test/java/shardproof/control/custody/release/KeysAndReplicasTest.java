@@ -371,6 +371,23 @@ class KeysAndReplicasTest {
         assertRefused(ofReplica, "replicates deletions");
     }
 
+    @Test
+    void aSourceThatWasShutDownBeforeAnyListingShowedItEmptyCanBeWaivedToo() throws IOException {
+        put("src/export/1", row(1));
+        put("lake/rows/1", row(1));
+        put("other/dump/1", row(1));
+        put("arc/export/1", row(1));
+        assertRefused(verify("source", "src/export/", "lake/rows/"), null);
+        Job later = verify("later", "other/dump/", "arc/export/");
+        failureOfSource = Answer.error(403, "InvalidAccessKeyId");
+
+        assertRefused(later, "s3://src/export/ does not answer");
+
+        var waiving = new Request.Check(later, List.of(new Request.Claim(0, null, null)), false);
+        assertThat(service.call(waiving.withWaiver("shut down")).waivers()).hasSize(1);
+        assertRefused(later, null);
+    }
+
     private Answer answer(LoopbackS3.Request request) {
         requests.add(request);
         if (sourceRejectsKeys && request.bucket().equals("src")) {
