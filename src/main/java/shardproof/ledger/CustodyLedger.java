@@ -88,6 +88,12 @@ final class CustodyLedger {
         try {
             return command.get();
         } finally {
+            if (version >= Entry.CHECKPOINTED) {
+                jobs.lasting()
+                        .forEach(job -> job.custody.owed =
+                                OutdatingRule.afterWithdrawals(before.getOrDefault(job.id(), job.owed()), job.owed()));
+                left = OutdatingRule.afterWithdrawals(leftBefore, left);
+            }
             if (version >= Entry.UNMIXED) {
                 jobs.lasting()
                         .forEach(job -> job.custody.owed =
@@ -182,7 +188,7 @@ final class CustodyLedger {
                 return erase(command, version);
             }
             case CustodyCommand.End command -> {
-                return end(command, version);
+                return end(command);
             }
             case CustodyCommand.Prove command -> {
                 JobLedger job = jobs.get(command.job());
@@ -232,21 +238,15 @@ final class CustodyLedger {
                 && Set.copyOf(Column.names(one.columns())).equals(Set.copyOf(Column.names(other.columns())));
     }
 
-    private Outcome end(CustodyCommand.End command, int version) {
+    private Outcome end(CustodyCommand.End command) {
         Act act = command.act();
         if (act.obligations().isEmpty()
                 || (command.obligations() != null && command.obligations() != fence.obligations())
                 || !act.obligations().stream().allMatch(id -> canEnd(act, find(id)) || canEndErasure(act, id))) {
             return Outcome.UNMET;
         }
-        Set<String> outdated = custodies()
-                .flatMap(custody -> OutdatingRule.byWithdrawal(custody, act).stream())
-                .collect(Collectors.toSet());
         jobs.lasting().filter(job -> concerns(act, job.owed())).forEach(job -> job.end(act));
         left = concerns(act, left) ? left.after(act) : left;
-        if (version >= Entry.CHECKPOINTED && !outdated.isEmpty()) {
-            changeAll(custody -> custody.outdating(outdated));
-        }
         voidListed(command.voids(), "an obligation has ended", new Command.Stamp(act.by(), act.at()));
         return Outcome.numbered(act.obligations().size());
     }

@@ -30,6 +30,7 @@ import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.OutdatingRule;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Proofs;
 import shardproof.rules.custody.Provable;
@@ -258,7 +259,7 @@ final class JobCustody {
         RestoreRule.Joined joined = version >= Entry.UNMIXED
                 ? RestoreRule.join(own, added)
                 : new RestoreRule.Joined(own.union(added), List.of());
-        owed = joined.custody();
+        owed = version >= Entry.CHECKPOINTED ? OutdatingRule.afterWithdrawals(added, joined.custody()) : joined.custody();
         // A verdict must hold the rows of every release, and has not been held against these.
         Job job = definition.context.job();
         owed.open().stream()

@@ -2,6 +2,7 @@ package shardproof.rules.custody;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import java.util.List;
@@ -56,21 +57,46 @@ public final class OutdatingRule {
     }
 
     /**
-     * The ids that the successors of outdated remainders may get when an act withdraws erasures. A withdrawal only adds rows back, so
-     * they still have those that a closed erasure has taken. The ledger runs this in replay.
+     * Passes marks on to the successors that withdrawals have made since {@code before}, be it an earlier state or a restored
+     * bundle. A withdrawal only adds rows back, so they still have those of a closed or finished erasure. The ledger runs this in replay.
      */
-    public static Set<String> byWithdrawal(Custody custody, Act act) {
-        Set<String> ids = idsOf(custody.heirs().stream()
-                .filter(heir ->
-                        act.type() == Act.Type.WITHDRAW && heir.remainder() != null && custody.isOutdated(heir)));
-        for (Erasure erasure : custody.erasures()) {
-            if (act.obligations().contains(erasure.id())) {
-                ids.addAll(ids.stream()
-                        .map(id -> RemainderRule.successorId(id, erasure.id()))
-                        .toList());
-            }
+    public static Custody afterWithdrawals(Custody before, Custody after) {
+        if (before.erasures().equals(after.erasures())) {
+            return after;
         }
-        return ids;
+        List<String> withdrawn = after.acts().stream()
+                .filter(act -> act.type() == Act.Type.WITHDRAW)
+                .flatMap(act -> before.erasures().stream().map(Erasure::id).filter(act.obligations()::contains))
+                .toList();
+        if (withdrawn.isEmpty()) {
+            return after;
+        }
+        Set<String> marked = Stream.concat(
+                        before.stored().outdated().stream(),
+                        before.erasures().stream()
+                                .filter(each -> after.hasClosed(each.id()) && !withdrawn.contains(each.id()))
+                                .flatMap(each -> each.outdates().stream()))
+                .collect(Collectors.toSet());
+        return after.outdating(successorsOf(marked, before, withdrawn))
+                .replacingErasures(open -> open.withFinished(
+                        open.finished(), Sets.union(open.outdates(), successorsOf(open.outdates(), before, withdrawn))));
+    }
+
+    /** The ids that those of the records which are remainders have after these withdrawals, if they last. */
+    private static Set<String> successorsOf(Set<String> records, Custody custody, List<String> withdrawn) {
+        return custody.heirs().stream()
+                .filter(heir -> records.contains(heir.id()))
+                .map(heir -> lastIdOf(heir, withdrawn))
+                .filter(id -> !records.contains(id))
+                .collect(Collectors.toSet());
+    }
+
+    private static String lastIdOf(Heir heir, List<String> withdrawn) {
+        String id = heir.id();
+        for (String erasure : withdrawn) {
+            id = RemainderRule.restsOn(heir, erasure) ? RemainderRule.successorId(id, erasure) : id;
+        }
+        return id;
     }
 
     /** A verdict that holds only a remainder of an open erasure proves nothing once that is withdrawn, so it leads no further. */

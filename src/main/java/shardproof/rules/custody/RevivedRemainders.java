@@ -17,7 +17,7 @@ import shardproof.rules.TopUp;
 public final class RevivedRemainders {
     private RevivedRemainders() {}
 
-    /** Brings a custody of 0.8.0 or earlier to {@link OutdatingRule#byWithdrawal}. */
+    /** Brings a custody of 0.8.0 or earlier to {@link OutdatingRule#afterWithdrawals}. */
     public static Custody marked(Custody former) {
         return hasWithdrawnErasure(former)
                 ? former.outdating(former.shards().stream()
