@@ -97,9 +97,24 @@ final class RemainderRule {
                 .standingFor(parents);
         return parents.stream()
                         .map(kept::get)
-                        .allMatch(parent -> parent == null || (parent.hasRowsOf(next) && !custody.isOutdated(parent)))
+                        .allMatch(parent -> parent == null
+                                || (parent.hasRowsOf(next)
+                                        && !custody.isOutdated(parent)
+                                        && !sharesMore(next, parent, custody)))
                 ? null
                 : next;
+    }
+
+    /**
+     * An erasure whose rows all belong to another changes no digest, but only its remainder says that they stay erased if the other
+     * is withdrawn. One without a list is from before ledger format 12, whose entries keep their effect.
+     */
+    private static boolean sharesMore(Heir remainder, Provable parent, Custody custody) {
+        return Remainder.of(remainder).shared().stream()
+                .flatMap(part -> part.erasures().stream())
+                .filter(id -> !restsOn(parent, id))
+                .map(custody::erasure)
+                .anyMatch(open -> open != null && open.selector().list() != null);
     }
 
     static String successorId(String remainder, String withdrawn) {

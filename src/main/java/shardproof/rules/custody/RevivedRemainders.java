@@ -1,5 +1,7 @@
 package shardproof.rules.custody;
 
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -10,7 +12,8 @@ import shardproof.rules.TopUp;
 /**
  * Before ledger format 12, a withdrawal gave each outdated remainder a successor without a mark, which may have the rows of a
  * closed erasure. Nothing tells a successor from another remainder. But that erasure made its own remainder later, so a shard's last
- * one is sound, and any other is outdated unless the last one vouches for it.
+ * one is sound, and any other is outdated unless the last one vouches for it. A withdrawal could also drop the only remainder of a
+ * third erasure, and then no record of the shard is sound.
  *
  * <p>The ledger runs this in replay, so a change of any result needs a new format.
  */
@@ -21,8 +24,10 @@ public final class RevivedRemainders {
     public static Custody marked(Custody former) {
         return hasWithdrawnErasure(former)
                 ? former.outdating(former.shards().stream()
-                        .flatMap(shard -> doubted(former, shard))
-                        .map(Heir::id)
+                        .flatMap(shard -> mayHaveDroppedErasure(former, shard)
+                                ? former.lineage(former.open(shard)).stream()
+                                : doubted(former, shard))
+                        .map(Provable::id)
                         .collect(Collectors.toSet()))
                 : former;
     }
@@ -32,6 +37,30 @@ public final class RevivedRemainders {
                 .filter(act -> act.type() == Act.Type.WITHDRAW)
                 .flatMap(act -> act.obligations().stream())
                 .anyMatch(id -> custody.find(id) == null);
+    }
+
+    /** Whether an erasure that stands was announced beside two that have not closed, and one of those was withdrawn afterwards. */
+    private static boolean mayHaveDroppedErasure(Custody custody, int shard) {
+        Set<String> owed = custody.open(shard).stream().map(Obligation::id).collect(Collectors.toSet());
+        Set<String> unclosed = new HashSet<>();
+        Set<String> overtaken = new HashSet<>();
+        for (Act act : custody.acts()) {
+            if (act.type() == Act.Type.WITHDRAW) {
+                if (!Collections.disjoint(act.obligations(), overtaken)) {
+                    return true;
+                }
+                act.obligations().forEach(unclosed::remove);
+            } else if (act.type() == Act.Type.ERASE && !Collections.disjoint(act.obligations(), owed)) {
+                boolean withdrawn = custody.hasWithdrawn(act.id());
+                if (!withdrawn && unclosed.size() > 1) {
+                    overtaken.addAll(unclosed);
+                }
+                if (withdrawn || custody.erasure(act.id()) != null) {
+                    unclosed.add(act.id());
+                }
+            }
+        }
+        return false;
     }
 
     private static Stream<Heir> doubted(Custody custody, int shard) {

@@ -145,6 +145,7 @@ class RandomOperatorMovesTest {
             a repeated check of an old certificate leaves accepted rows unowed | TOP_UP 6 63, ERASE 0 101, GATE 0 113, MEND 4 13
             erased rows return to a certified shard beside a second erasure | START 0 114, DEFAULT 6 35, ERASE 0 102, ERASE 0 1
             a withdrawal revives a remainder that a closed erasure has outdated | ERASE 6 101, ERASE 3 18, TOP_UP 2 36, ERASE 0 30, ERASE 4 32, WITHDRAW 8 107
+            a withdrawal drops an erasure whose rows all belong to a third | ERASE 2 66, ERASE 2 12, ERASE 2 11, WITHDRAW 0 2, LOOK 0 1, WITHDRAW 0 0
             an acceptance of a whole shard loses its tally | START 6 26, ACCEPT 0 48, TOP_UP 2 95, LOOK 1 107, MEND 0 43
             a withdrawal after an acceptance forgets another tenant's verified row | TOP_UP 10 3, TOP_UP 0 58, ERASE 10 72, ACCEPT 2 53, WITHDRAW 5 103
             an audit before a restore deletes the values of an open erasure | TOP_UP 1 0, LOOK 0 21, PUT_BACK 0 82, MEND 0 8, TOP_UP 4 115, TOP_UP 3 3, ERASE 0 115, MEND 4 30, ROLL_BACK 8 22

@@ -3,6 +3,9 @@ package shardproof.control.custody.erase;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import shardproof.api.Request;
+import shardproof.job.Selection;
 import java.util.function.Consumer;
 import shardproof.control.MemorySite;
 
@@ -38,6 +41,19 @@ record FormerErasures(Path saved, Path scratch) {
             site.delete("archive/2-");
             site.audit();
             site.withdraw(mistaken);
+        });
+        stories.tell("nested", true, site -> {
+            String mistaken = site.erase(1);
+            var rows = new Selection(List.of("workspace"), List.of(List.of("2"), List.of("5")), null, List.of());
+            String wider = site.service
+                    .call(new Request.Erase(site.job(), "both", rows, false, List.of(), false, Map.of()))
+                    .act()
+                    .id();
+            site.erase(2);
+            site.delete("archive/2-");
+            site.withdraw(mistaken);
+            site.audit();
+            site.withdraw(wider);
         });
     }
 

@@ -152,6 +152,18 @@ class FormerErasuresTest {
         assertThat(Site.verdicts(site.audit())).containsExactly(Verdict.MISMATCH);
     }
 
+    @Test
+    void aShardFromWhichAWithdrawalHasDroppedAThirdErasureNeedsAnAcceptance() throws IOException {
+        open("nested");
+        site.put("archive", 2);
+        assertThat(Site.reason(site.audit(), 0)).contains("--gone --shards 0");
+
+        site.delete("archive/2-");
+        site.accept();
+
+        passes();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"closed", "closed-unreleased"})
     void theRowsOfAClosedOneStillFailTheAudit(String story) throws IOException {
