@@ -315,9 +315,11 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A repeated acceptance hid the loss that the first had accepted](repeated-gone-hides-its-loss.md)
 - [A restore after a check hid one loss, and invented another](restore-after-check-passes-loss.md)
 - [A restore ended the account of a certified shard that had left the map](restore-forgets-dropped-shard.md)
+- [A withdrawal that met a closing in a restore let erased rows pass](restore-revives-outdated-remainder.md)
 - [Restored rows still needed a waiver after a top-up](restored-rows-need-waiver-after-top-up.md)
 - [Restored rows were not owed again after a top-up](restored-rows-not-owed-after-top-up.md)
 - [After `retire`, an erased tenant became owed again where 0.8.0 had refused](retire-lets-erased-tenant-return.md)
+- [A state of 0.8.0 kept the remainder that a withdrawal had revived](revived-remainder-of-0.8.md) (**left open**)
 - [Nothing read the archive of a source that was deleted on a check](rot-behind-a-checked-source.md)
 - [The second of two erasures closed before it had begun](second-erasure-closes-without-selector.md)
 - [A selector stayed after one failed deletion](selector-outlives-failed-deletion.md)
@@ -456,6 +458,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A reused file name hid a renamed source](same-name-hides-renamed-source.md)
 - [On SeaweedFS a deleted archive file left its shard VERIFIED](seaweedfs-deleted-file-stays-verified.md)
 - [A short outage made `check` say that the shard fails](short-outage-fails-check.md)
+- [A source's store that was shut down stopped later gates for good](shut-down-source-stops-gates.md)
 - [A source that did not answer counted as empty](silent-source-counts-as-empty.md)
 - [A file that came and went fails an audit](stray-file-fails-audit.md)
 - [A `chmod` made a released file an archive file](touched-released-file-is-an-archive.md)
@@ -522,6 +525,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A job with swapped sides lists a released key as `extra`](swapped-job-lists-released-key.md)
 - [A top-up lost hold of a release that an earlier erasure had shaped](top-up-loses-release-from-an-erasure.md)
 - [A withdrawal failed a top-up that had never needed the erasure](top-up-rests-on-unbegun-erasure.md)
+- [A withdrawal dropped an erasure whose rows all belonged to a third](withdrawal-drops-nested-erasure.md) (**left open**)
 - [A withdrawal let the rows of a closed erasure pass again](withdrawal-revives-outdated-remainder.md) (**left open**)
 - [A withdrawal owes a value again that a second redaction has covered (open)](withdrawal-undoes-second-redaction.md)
 
@@ -1010,6 +1014,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A source passed as its own archive](unmounted-worker-releases-only-copy.md)
 - [The upgrade step for Spark intervals was refused after a release](upgrade-step-for-intervals-is-refused.md)
 - [Without AVX, the trial of the vector test of UTF-8 took ten CPU seconds](utf8-trial-without-avx.md)
+- [The cure for a table's UUID bounds rewrote no file](uuid-advice-rewrites-nothing.md)
 - [A leader behind a firewall stalled a lone worker's audit](walled-leader-stalls-lone-worker.md)
 - [A worker that lost sight of its bucket during an audit voided every verdict](worker-goes-blind-after-look.md)
 - [Workers on one older copy confirmed each other's listings](workers-share-an-older-copy.md)

@@ -6,10 +6,10 @@
 
 **Cause.** The closing had marked a remainder of the first erasure as outdated. The withdrawal gave that remainder a successor, with the withdrawn rows added back and without the mark. A remainder without a mark says what a whole shard may hold.
 
-**Fix.** Successors inherit the mark (`OutdatingRule.byWithdrawal`). Entries before format 12 keep their effect, as replay requires.
+**Fix.** Successors inherit the mark (`OutdatingRule.afterWithdrawals`, [since restores do it too](restore-revives-outdated-remainder.md)). Entries before format 12 keep their effect, as replay requires.
 
 **Cost.** None.
 
-**Left.** A successor that an earlier release has stored stays unmarked, and nothing in the ledger shows where it came from.
+**Left.** A successor that an earlier release has stored stays unmarked, and nothing in the ledger shows where it came from. [The upgrade](revived-remainder-of-0.8.md) now marks it.
 
 **Test.** `RandomOperatorMovesTest.whatTheHuntFoundStaysFixed`.

@@ -259,7 +259,9 @@ final class JobCustody {
         RestoreRule.Joined joined = version >= Entry.UNMIXED
                 ? RestoreRule.join(own, added)
                 : new RestoreRule.Joined(own.union(added), List.of());
-        owed = version >= Entry.CHECKPOINTED ? OutdatingRule.afterWithdrawals(added, joined.custody()) : joined.custody();
+        owed = version >= Entry.CHECKPOINTED
+                ? OutdatingRule.afterWithdrawals(added, joined.custody())
+                : joined.custody();
         // A verdict must hold the rows of every release, and has not been held against these.
         Job job = definition.context.job();
         owed.open().stream()

@@ -23,8 +23,8 @@ import shardproof.common.Json;
 import shardproof.log.Machine;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Custody;
-import shardproof.rules.custody.RevivedRemainders;
 import shardproof.rules.custody.OpenErasures;
+import shardproof.rules.custody.RevivedRemainders;
 import shardproof.task.Chunk;
 import tools.jackson.core.JacksonException;
 
@@ -350,8 +350,8 @@ public final class Ledger implements Machine {
                 ? job
                 : converted.computeIfAbsent(name, _ -> {
                     JobLedger copy = job.isObliged() ? new JobLedger(job.stored()) : job.converted();
-                    copy.custody.owed =
-                            RevivedRemainders.marked(mended ? copy.owed() : new FormerHistory(held.jobs, copy).mended());
+                    copy.custody.owed = RevivedRemainders.marked(
+                            mended ? copy.owed() : new FormerHistory(held.jobs, copy).mended());
                     return copy;
                 });
     }

@@ -79,7 +79,8 @@ public final class OutdatingRule {
                 .collect(Collectors.toSet());
         return after.outdating(successorsOf(marked, before, withdrawn))
                 .replacingErasures(open -> open.withFinished(
-                        open.finished(), Sets.union(open.outdates(), successorsOf(open.outdates(), before, withdrawn))));
+                        open.finished(),
+                        Sets.union(open.outdates(), successorsOf(open.outdates(), before, withdrawn))));
     }
 
     /** The ids that those of the records which are remainders have after these withdrawals, if they last. */

@@ -220,6 +220,13 @@ class RandomOperatorMovesTest {
     }
 
     @Test
+    @KnownBug("a withdrawal drops the verdict of an unreleased top-up that was made during the erasure")
+    void aTopUpOutlastsAWithdrawal() {
+        assertThat(failure("TOP_UP 4 97, ERASE 4 75, ERASE 6 23, TOP_UP 6 58, WITHDRAW 0 43"))
+                .isNull();
+    }
+
+    @Test
     void anErasureClosesBesideOneThatHasNoLongerBegun() {
         assertThat(failure("ERASE 2 102, ACCEPT 8 111, MEND 8 52, ERASE 8 76")).isNull();
     }

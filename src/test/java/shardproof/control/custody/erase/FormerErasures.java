@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import shardproof.api.Request;
-import shardproof.job.Selection;
 import java.util.function.Consumer;
+import shardproof.api.Request;
 import shardproof.control.MemorySite;
+import shardproof.job.Selection;
 
 /**
  * How {@code erasures-of-0.8.0.zip} came to be. Copy this class and {@link MemorySite} into a checkout of 0.8.0, run it with two empty

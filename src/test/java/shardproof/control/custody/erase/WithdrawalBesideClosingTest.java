@@ -9,10 +9,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import shardproof.api.Request;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import shardproof.api.Request;
 import shardproof.control.MemorySite;
 import shardproof.control.Site;
 import shardproof.reconcile.Verdict;
@@ -25,12 +25,7 @@ class WithdrawalBesideClosingTest {
     private String mistaken = "";
 
     @ParameterizedTest
-    @CsvSource({
-        "withdraw, close",
-        "close, withdraw",
-        "close, withdraw close",
-        "withdraw close, close"
-    })
+    @CsvSource({"withdraw, close", "close, withdraw", "close, withdraw close", "withdraw close, close"})
     void theClosedOnesRowsFailTheAuditAfterARestore(String inLedger, String inBundle) throws IOException {
         Path saved = folder.resolve("saved");
         try (var site = new MemorySite(folder.resolve("first"), null)) {
@@ -74,13 +69,13 @@ class WithdrawalBesideClosingTest {
     }
 
     private void openBoth(MemorySite site) {
-            site.put("source", 1, 2, 5);
-            site.put("archive", 1, 2, 5);
-            release(site);
-            mistaken = site.erase(1);
-            site.putLate(2);
-            release(site);
-            site.erase(2);
+        site.put("source", 1, 2, 5);
+        site.put("archive", 1, 2, 5);
+        release(site);
+        mistaken = site.erase(1);
+        site.putLate(2);
+        release(site);
+        site.erase(2);
     }
 
     private static void release(MemorySite site) {
