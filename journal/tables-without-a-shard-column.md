@@ -32,6 +32,7 @@ We accepted both, since a miss loses no row. Only the table that was read gets a
 
 At first only the process remembered each shard's table, so two commands with `--shards` never met. The ledger now keeps it. Asking the other shards' servers afresh would
 also see through a restart, but a released shard's server may be gone, and would then hold up all others.
+A record ends when an edit gives its shard another address, [or none](bugs/shard-without-a-table-keeps-its-claim.md). If only a host's name is led elsewhere, it ends with that shard's next read.
 
 | Other option | Why not |
 |---|---|

@@ -87,9 +87,19 @@ A slice has all rows of its keys, so its checksum cannot sort their hashes: the 
 use exact sums of the four words of each row's SHA-256. Sums without a key are weaker than a sorted hash against a writer who can choose thousands of rows.
 That writer would have to delete certified rows to keep the count, and to know the ids of the transactions in advance.
 
+## What testing found
+
+A tester (a model) compared the kinds, counts, files and columns of 68 offending keys with an answer of its own, for Parquet and gzipped CSV. Equal rows came in numbers from 1 to over 65,536, across three shards
+and four files a side. All agreed. A partitioned PostgreSQL table with 4.3 million rows under one key was released, and its script stopped at two late twins. 0.8.0 refuses the job file, the certificate and the bundle.
+The bound's new step holds: 3.52 × 4 × 10^12 × 2^-128 is 2^-84.3.
+
+Three ways to lose a twin were outside the rule's sight, and are closed: [a restore](bugs/twins-of-a-lost-top-up-pass.md), [an edit of the setting](bugs/dropped-unique-setting-frees-twins.md),
+and [the script that deletes from S3](bugs/equal-object-written-again-is-deleted.md).
+
 ## What remains
 
-- A ledger that was restored from an older bundle can lack a top-up's release. Twins of that top-up then look like the top-up itself.
+- Once a released row is deleted from a table, the other rows of its slice count as late. A slice's checksum cannot say which rows are old, and a record of each row would grow with the table.
+- Another job's certificate does not count as a release, unlike the job's own. Nor does another job's release, once the shard has one itself.
 - A late row that `erase --gone` has accepted is owed, so its own source cannot be released without a second copy.
 - If the table is the source, late rows in a released slice are refused. An export of them alone passes.
 - An audit cannot pick owed rows by their keys from a file that was compacted with late rows of the same keys. It fails until those are verified as a top-up.

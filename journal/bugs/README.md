@@ -33,8 +33,10 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [`delete-released` deleted a mirror's files](delete-released-follows-other-settings.md) (**left open**)
 - [`delete-released LIST --dry-run` deleted the files](delete-released-ignores-its-options.md)
 - [Doubts of 0.7.0 only warned, and stopped no other job's gate](doubted-rows-count-as-proved.md)
+- [A job that dropped `unique: false` passed twins of owed rows](dropped-unique-setting-frees-twins.md)
 - [An interrupt in a command's first moments was lost](early-interrupt-is-lost.md)
 - [An export that died before the first file of a batch passed](empty-batch-passes.md)
+- [`delete-released` took an object that was written again with equal bytes](equal-object-written-again-is-deleted.md)
 - [An erasure selected another field in a job that named headerless CSV differently](erasure-selects-another-field-of-headerless-csv.md)
 - [The walk-through's pipeline aborted once as it ended](example-pipeline-aborts-at-exit.md)
 - [`explain` failed beside a row outside the range](explain-fails-beside-wider-row.md)
@@ -57,6 +59,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [MySQL's guarded DROP ignored the case of names](guarded-drop-ignores-case.md)
 - [MySQL's guarded DROP took a new table of the same name](guarded-drop-takes-replaced-table.md)
 - [An erasure that 0.7.0 repeated halfway, and then withdrew, only gave a warning](halfway-twin-only-warns.md)
+- [A hidden folder concealed a graver fault of its file](hidden-path-conceals-graver-fault.md)
 - [A job that 0.3.0 had imported could not be bundled](imported-release-blocks-bundle.md)
 - [`init` chose a lossy type for an array's text](init-array-drops-zeros.md)
 - [`init` dropped a folder's label if many values were empty](init-drops-label-of-empty-value.md)
@@ -90,6 +93,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [The text `Null` in a folder's name passed, though DuckDB reads it as NULL](null-folder-misleads-duckdb.md)
 - [A key's source files crowded out its archive files](offender-files-crowded-out.md)
 - [`offenders | head` worked on](offenders-works-on-without-a-reader.md)
+- [The manual's offline script rejected a certificate of `unique: false`](offline-script-rejects-v4.md)
 - [One absent certificate stopped the check of all shards](one-absent-certificate-stops-all-shards.md)
 - [A process on one core takes more than 1 GB](one-core-exceeds-a-gigabyte.md)
 - [A job under `rule: origin` could release the last copy of another job's origins](origin-excuses-a-last-copy.md)
@@ -119,6 +123,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [Spark read the folder `keep=7d` as 7.0](suffixed-folder-read-as-number.md)
 - [An audit of a job without shards ran out of memory](tally-of-every-key.md)
 - [Engines guessed a folder's text to be a number](text-folder-read-as-number.md)
+- [After a restore, twins of a lost top-up passed on its copies](twins-of-a-lost-top-up-pass.md)
 - [A stopped replica passed for a primary](unseen-replica-is-released.md)
 - [An upgrade or a new column blocked a half-deleted table](upgrade-blocks-half-deleted-xml-table.md)
 - [Archive rows were released in a folder that a column's value made hidden](value-folder-hidden.md)
@@ -683,6 +688,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [One unreadable table ended every shard's run](released-table-stops-other-shards.md)
 - [Restarts of a read collected all slices from a stale clone](retries-pass-address-of-two-primaries.md)
 - [A script from a logical replica stopped on enums and domains](script-stops-on-other-type-numbers.md)
+- [A shard that named no table any more kept another shard from it](shard-without-a-table-keeps-its-claim.md)
 - [A silent connection held a count for a day](silent-count-hangs.md)
 - [A SQL_ASCII database was refused if a bound was not ASCII](sql-ascii-refuses-bounds.md)
 - [A SQL_ASCII database was refused if a name was not ASCII](sql-ascii-refuses-names.md)

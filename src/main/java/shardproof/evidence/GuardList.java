@@ -41,7 +41,7 @@ public final class GuardList implements Closeable {
     private final Path draft;
 
     private record ObjectGuard(
-            String path, @Nullable String sha256, @Nullable String etag, List<String> at) {}
+            String path, @Nullable String sha256, @Nullable String etag, String lastModified, List<String> at) {}
 
     /** {@code folderId} is null if this machine does not see the folder. The script then deletes nothing. */
     private record FileGuard(
@@ -75,6 +75,7 @@ public final class GuardList implements Closeable {
                                 path,
                                 entry.sha256(),
                                 S3Version.eTagOf(entry.file().version()),
+                                S3Version.lastModifiedOf(entry.file().version()),
                                 places)
                         : new FileGuard(
                                 path,

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.errorprone.annotations.FormatMethod;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 
 /** What is wrong with a file. The message is the cause, without the file's path, and quotes no value outside the key. */
@@ -38,6 +39,22 @@ public final class FileFault extends Exception {
         String advice = ". Write the file anew, and keep the original until verify or audit passes: an engine that"
                 + " misreads it would lose rows in the rewrite";
         return new FileFault(Code.READ_BACK, cause + advice);
+    }
+
+    /**
+     * The fault to report of a file that has both, which is the first unless the second stops more. A read-back fault stops only the
+     * file's shards, a hidden path all shards, and any other also the list of their keys.
+     */
+    public static @Nullable FileFault graver(@Nullable FileFault first, @Nullable FileFault second) {
+        return first == null || (second != null && second.gravity() > first.gravity()) ? second : first;
+    }
+
+    private int gravity() {
+        return switch (code) {
+            case READ_BACK -> 0;
+            case PATH_HIDDEN -> 1;
+            default -> 2;
+        };
     }
 
     /** Quotes a name that came from a file: shortened, and without characters that a terminal would obey. */

@@ -45,14 +45,15 @@ final class FolderValues {
         Map<String, byte[]> unbound = new HashMap<>();
         Refusal fault = match.inexact() == null ? TableFormat.ofDataFile(path) : inexact(match.inexact());
         String hidden = pattern.hiddenValue(path);
-        if (hidden != null) {
+        if (fault == null && hidden != null) {
             fault = new Refusal(
                     Code.PATH_HIDDEN,
                     "the folder '%s' is hidden: query engines skip it, and clean-up jobs delete it. Spell its first character as %%%X"
                             .formatted(hidden, (int) hidden.charAt(0)));
         }
-        if (Layout.isUnfinishedCopy(path)
-                || path.indexOf(Layout.COPYING + "/", pattern.root().length()) >= 0) {
+        boolean unfinished = Layout.isUnfinishedCopy(path)
+                || path.indexOf(Layout.COPYING + "/", pattern.root().length()) >= 0;
+        if (fault == null && unfinished) {
             fault = new Refusal(
                     Code.PATH_HIDDEN,
                     "a name in its path ends in " + Layout.COPYING

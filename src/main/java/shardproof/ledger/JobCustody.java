@@ -219,12 +219,15 @@ final class JobCustody {
         }
     }
 
-    /** Gives a blank to each shard, from {@code first} on, that has neither one nor an open release. */
+    /**
+     * Gives a blank to each shard, from {@code first} on, that has neither one nor an open release. Where keys repeat, a released
+     * shard needs one too, since twins of a lost top-up would pass on that top-up's copies.
+     */
     void addBlanks(int first) {
         JobContext context = definition.context;
         Terms terms = definition.terms();
         owed = owed.plus(IntStream.range(first, context.job().shardCount())
-                .filter(shard -> owed.blank(shard) == null && !isReleased(shard))
+                .filter(shard -> owed.blank(shard) == null && (terms.keysRepeat() || !isReleased(shard)))
                 .mapToObj(
                         shard -> Obligation.blank(newId(shard), context.job().name(), shard, terms, context.hashKey()))
                 .toList());

@@ -148,6 +148,20 @@ class ExactValuesTest {
         assertThat(site.outcome()).isEqualTo(outcome);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "a, 007, value-invalid",
+        "00000-0-00000000-0000-0000-0000-000000000000, 7, table-format",
+        "a, 7, MISMATCH"
+    })
+    void aHiddenFolderConcealsNoFaultThatLeavesItsRowsInDoubt(String file, String number, String outcome)
+            throws IOException, SQLException {
+        site.write("src/shard=0/a.parquet", "SELECT 1 AS id, '_a' AS v, 8 AS n");
+        site.write("arc/_a/" + file + ".parquet", "SELECT 1 AS id, '" + number + "' AS n");
+        site.describe("v: string, n: int", "path: 'src/shard={shard}/'", "path: 'arc/{v}/'", "");
+        assertThat(site.outcome()).isEqualTo(outcome);
+    }
+
     @Test
     void initKeepsTextOfWhichItHasSampledOnlyNulls() throws IOException, SQLException {
         String rows = "SELECT i AS id, CASE WHEN i = 9999 THEN %s END AS v FROM range(10000) t(i) ORDER BY i %s";

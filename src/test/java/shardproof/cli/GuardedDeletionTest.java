@@ -171,6 +171,25 @@ class GuardedDeletionTest {
         }
     }
 
+    /** Under {@code unique: false} they are late rows. The script compares whole seconds. */
+    @Test
+    void equalBytesThatWereWrittenAgainStay() throws Exception {
+        try (S3Server server = S3Server.minio()) {
+            assertThat(Manual.bash(GENERATE + UPLOAD + RELEASE + """
+                            export TZ=Asia/Kolkata
+                            sleep 1
+                            aws s3 cp --quiet "source/${changed#"$TOP"}" "$changed"
+                            delete-released ../first
+                            delete-released "$list" || echo stopped
+                            aws s3 ls --recursive "$TOP" | grep -c parquet
+                            """, root, environmentOf(server))
+                            .expect(0)
+                            .out()
+                            .lines())
+                    .containsExactly("stopped", "1");
+        }
+    }
+
     /** Two shards share each kind of batch, and three pages of another's files lie between theirs. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

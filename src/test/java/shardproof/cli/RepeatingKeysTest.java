@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -79,6 +80,18 @@ class RepeatingKeysTest {
         assertThat(site.run("verify", site.job()).expect(2).err()).contains("unique");
     }
 
+    @Test
+    @Tag("tools")
+    void theManualsScriptAcceptsTheEvidence() throws Exception {
+        archive("first", "aa");
+        export("rows", "aa");
+        release();
+        site.run("manifest", site.job(), "--out", root.resolve("evidence")).expect(0);
+        Files.writeString(root.resolve("public-key.pem"), site.run("public-key").out());
+
+        Manual.run("evidence.md", root, Map.of()).expect(0);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"a", "aab", "aabc"})
     void eachLateRowNeedsACopyOfItsOwnEveryTime(String late) throws Exception {
@@ -149,15 +162,56 @@ class RepeatingKeysTest {
         assertThat(site.outcome()).isEqualTo("VERIFIED");
     }
 
-    @Test
-    void anotherNameForTheJobFreesNoLateRow() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"false", "true"})
+    void anotherNameForTheJobFreesNoLateRow(String unique) throws Exception {
         archive("first", "a");
         export("rows", "a");
         release();
         export("late", "a");
         edit("name: j", "name: k");
+        edit("unique: false", "unique: " + unique);
 
         assertThat(site.outcome()).isEqualTo("unaccounted");
+    }
+
+    @Test
+    void droppingTheSettingFreesNoTwinOfACertifiedRow() throws Exception {
+        archive("first", "a");
+        export("rows", "a");
+        site.run("verify", site.job()).expect(0);
+        site.run("certificate", site.job(), "--shard", 0).expect(0);
+        edit("unique: false", "");
+        assertThat(site.outcome()).isEqualTo("VERIFIED");
+
+        export("rows", "a");
+        edit("unique: false", "");
+
+        assertThat(site.outcome()).isEqualTo("unaccounted");
+    }
+
+    @Test
+    void twinsOfATopUpThatABundleLacksDoNotPassOnItsCopies() throws Exception {
+        archive("first", "ab");
+        export("rows", "ab");
+        release();
+        Path older = bundle("older");
+        archive("late", "c");
+        export("rows", "c");
+        release();
+        Path newer = bundle("newer");
+        restoreAfterLoss(older);
+
+        export("rows", "c");
+        assertThat(site.outcome()).isEqualTo("unaccounted");
+
+        site.run("restore", "--bundle", newer, secret()).expect(0);
+        site.run("withdraw", site.job(), "--shards", 0, "--reason", "no release is lacking")
+                .expect(0);
+        assertThat(site.verify().path("verdict").asString()).isEqualTo("REFUSED");
+        archive("twin", "c");
+        release();
+        site.run("audit", site.job()).expect(0);
     }
 
     @Test
@@ -209,13 +263,11 @@ class RepeatingKeysTest {
         archive("first", "aab");
         export("rows", "aab");
         release();
-        Path bundle = root.resolve("bundle");
-        String secret =
-                "--passphrase-file=" + Files.writeString(root.resolve("secret"), "a passphrase that is long enough");
-        site.run("bundle", site.job(), "--out", bundle, secret).expect(0);
-        Result.run("audit", "--bundle", bundle, secret).expect(0);
-        Files.move(root.resolve("state"), root.resolve("lost"));
-        site.run("restore", "--bundle", bundle, secret).expect(0);
+        Path bundle = bundle("bundle");
+        Result.run("audit", "--bundle", bundle, secret()).expect(0);
+        restoreAfterLoss(bundle);
+        // An archive with just the released rows shows that no later release was lost.
+        site.run("audit", site.job()).expect(0);
 
         export("rows", "aab");
         assertThat(site.outcome()).isEqualTo("unaccounted");
@@ -224,7 +276,21 @@ class RepeatingKeysTest {
 
         archive("late", "");
         archive("first", "abb");
-        Result.run("audit", "--bundle", bundle, secret).expect(1);
+        Result.run("audit", "--bundle", bundle, secret()).expect(1);
+    }
+
+    private String secret() throws IOException {
+        return "--passphrase-file=" + Files.writeString(root.resolve("secret"), "a passphrase that is long enough");
+    }
+
+    private Path bundle(String name) throws IOException {
+        site.run("bundle", site.job(), "--out", root.resolve(name), secret()).expect(0);
+        return root.resolve(name);
+    }
+
+    private void restoreAfterLoss(Path bundle) throws IOException {
+        Files.move(root.resolve("state"), root.resolve("lost"));
+        site.run("restore", "--bundle", bundle, secret()).expect(0);
     }
 
     private static String summary(JsonNode offender) {

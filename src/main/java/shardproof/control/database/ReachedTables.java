@@ -49,14 +49,14 @@ record ReachedTables(Session session) {
                         List.copyOf(old.keySet()), part -> new TaskCommand.Forget(job, part, List.of())));
     }
 
-    /** An edit that gives a shard another address may be the very cure. */
+    /** An edit that gives a shard another address, or none, may be the very cure. */
     private boolean isCurrent(KeptResult kept) {
         var reached = (TableReached) kept.result();
         if (kept.owner() >= session.job.shardCount()) {
             return false;
         }
         SourceDatabase named = session.job.sources().get(kept.owner()).database();
-        return named == null || named.path().equals(reached.address()) || session.revision.equals(reached.revision());
+        return (named != null && named.path().equals(reached.address())) || session.revision.equals(reached.revision());
     }
 
     private Map<String, KeptResult> kept() {

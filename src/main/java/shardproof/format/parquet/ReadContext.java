@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.format.Flaw;
 import shardproof.format.MemoryBudget;
@@ -64,11 +63,9 @@ final class ReadContext implements AutoCloseable {
         return checksReadBack && deferred == null;
     }
 
-    /** Notes a fault that lets the read go on. A read-back fault gives way to any other, which stops more shards. */
+    /** Notes a fault that lets the read go on. */
     void defer(FileFault fault) {
-        if (deferred == null || (deferred.code() == Code.READ_BACK && fault.code() != Code.READ_BACK)) {
-            deferred = fault;
-        }
+        deferred = FileFault.graver(deferred, fault);
     }
 
     void deferReadBack(String column, String cause) {

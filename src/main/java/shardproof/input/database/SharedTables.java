@@ -35,7 +35,7 @@ public final class SharedTables {
                 .findFirst()
                 .map(other -> new Refusal(
                         Code.DATABASE_UNSUPPORTED,
-                        "shards %d and %d lead to one table, %s. Check source.database and source.table."
+                        "shards %d and %d lead to one table, %s. Check source.database and source.table, and if the first has been led elsewhere since, read it again."
                                 .formatted(other.getKey(), shard, table.label())))
                 .orElse(null);
     }

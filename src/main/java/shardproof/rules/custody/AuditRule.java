@@ -195,8 +195,14 @@ public final class AuditRule {
                         + ", and announce a new erasure before you delete them again");
     }
 
-    /** The refusal for a shard of which the ledger may have lost an obligation, or never had its digest. */
-    public static Refusal blank(Obligation blank) {
+    /** Null unless the ledger may have lost an obligation of the shard, or never had its digest. */
+    public static @Nullable Refusal ofBlank(Custody custody, int shard) {
+        Obligation blank = custody.blank(shard);
+        // A released shard has this blank only for the SecondCopyRule. To an audit, a lost top-up shows as surplus
+        // rows.
+        if (blank == null || (blank.terms().keysRepeat() && custody.isReleased(shard))) {
+            return null;
+        }
         return new Refusal(
                 Code.UNACCOUNTED,
                 (blank.cover() != null

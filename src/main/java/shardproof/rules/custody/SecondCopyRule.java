@@ -1,5 +1,7 @@
 package shardproof.rules.custody;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Streams;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +19,8 @@ import shardproof.rules.TopUp;
 /**
  * Under {@code unique: false}, a late row can equal one that the archive owes already, and then needs a second copy. No content
  * tells it from the owed row exported again. So every row of a file that no obligation covers counts as late, and the archive must
- * hold all of those beside all that is owed. This only ever refuses.
+ * hold all of those beside all that is owed. An obligation that arose under that setting binds a job without it too. This only ever
+ * refuses.
  *
  * @param terms those of the job, like {@code hashKey}
  */
@@ -25,10 +28,18 @@ public record SecondCopyRule(Custody custody, Terms terms, String hashKey) {
     private static final String WHY =
             "Under `unique: false`, a late row that equals an owed one needs a second copy in the archive";
 
+    /** Whether the rule can refuse anything of this job. */
+    public boolean applies(List<Custody> all) {
+        return terms.keysRepeat()
+                || all.stream()
+                        .flatMap(each -> each.obligations().stream())
+                        .anyMatch(owed -> owed.isOpen() && binds(owed));
+    }
+
     /** The shard's obligations of which the source is not just the files. */
     public List<Obligation> ofOtherFiles(int shard, Decision.Source source) {
         return custody.open(shard).stream()
-                .filter(owed -> !Digest.EMPTY.equals(owed.digest()))
+                .filter(this::binds)
                 .filter(owed ->
                         owed.basis() == null || !owed.basis().source().files().equals(source.files()))
                 .toList();
@@ -59,14 +70,14 @@ public record SecondCopyRule(Custody custody, Terms terms, String hashKey) {
                 lacking.stream().filter(SecondCopyRule::isRelease).findFirst().orElse(lacking.getFirst());
         return new Refusal(
                 Code.UNACCOUNTED,
-                "the source has %s rows in new or changed files, and the archive's other %s rows are not those of %s. %s, so keep every row in it. If these rows are all late, add their copies. If you have exported the owed rows again, %s"
+                "the source has %s rows in new or changed files, and the archive's other %s rows are not those of %s. %s, so keep every row in it. If these rows are all late, add their copies. If the owed rows are among them, %s"
                         .formatted(
                                 late.count(),
                                 archive.count() - late.count(),
                                 ObligationText.describe(named),
                                 WHY,
                                 isRelease(named)
-                                        ? "remove that export, and export only the late rows"
+                                        ? "give the job an export of only the late rows, even if its source is a table"
                                         : "and nothing was deleted on the shard's certificates and checks, `withdraw` them"));
     }
 
@@ -76,20 +87,33 @@ public record SecondCopyRule(Custody custody, Terms terms, String hashKey) {
                 .formatted(archive.count(), late.count(), WHY);
     }
 
-    /** Null unless the archive's rows may have been released already, in a way that the shard's own obligations do not show. */
+    /** Whether the ledger may have lost a release of the shard, whose copies could pass for those of its late rows. */
+    public boolean mayLackRelease(int shard) {
+        Obligation blank = custody.blank(shard);
+        return blank != null && binds(blank);
+    }
+
+    /** Null unless such a shard has {@code unreleased} source rows. Without any, it passes only on the rows that it is known to owe. */
+    public @Nullable Refusal lostRelease(int shard, Digest unreleased) {
+        return unreleased.count() == 0
+                ? null
+                : new Refusal(
+                        Code.UNACCOUNTED,
+                        "the ledger was restored or recovered, and may have lost a release of this shard. %s, and the copies of a lost release would pass for those. Restore the newest bundle, and accept any release that `history` still lacks with %s. Then run %s"
+                                .formatted(
+                                        WHY,
+                                        ActAdvice.accept(List.of(shard)),
+                                        ActAdvice.withdraw(List.of(requireNonNull(custody.blank(shard))
+                                                .id()))));
+    }
+
+    /** Null unless another job may have released the archive's rows, which the shard's own obligations do not show. */
     public @Nullable Refusal unseenRelease(Job job, int shard, List<Custody> all) {
-        if (custody.blank(shard) != null) {
-            return new Refusal(
-                    Code.UNACCOUNTED,
-                    "the ledger was restored or recovered, and may have lost a release of this shard. " + WHY
-                            + ", so restore a bundle with that release, or `withdraw` the shard if there was none");
-        }
         String folder = Locations.topFolder(job.archivePath());
         return all.stream()
                 .filter(_ -> !custody.isReleased(shard))
                 .flatMap(other -> other.open().stream())
-                .filter(owed ->
-                        isRelease(owed) && !owed.job().equals(job.name()) && !Digest.EMPTY.equals(owed.digest()))
+                .filter(owed -> isRelease(owed) && !owed.job().equals(job.name()) && binds(owed))
                 .filter(owed -> Locations.overlap(folder, owed.home().folder())
                         // Rows that this job has brought here from their first archive are its own.
                         && job.sources().stream().noneMatch(source -> holds(source, owed))
@@ -131,6 +155,10 @@ public record SecondCopyRule(Custody custody, Terms terms, String hashKey) {
                         Code.DATABASE_DIFFERS,
                         "%s has %s rows beside the unchanged slices of its last release, and they are not the %s rows certified since. %s. So archive and export the late rows, and verify. Rows count as late once they are written again, even by an ALTER TABLE or a restore"
                                 .formatted(table, others.count(), unlicensed.count(), WHY));
+    }
+
+    private boolean binds(Obligation owed) {
+        return (terms.keysRepeat() || owed.terms().keysRepeat()) && !Digest.EMPTY.equals(owed.digest());
     }
 
     private static boolean holds(Job.Source source, Obligation owed) {

@@ -26,9 +26,14 @@ public final class S3Version {
         return URLDecoder.decode(version.substring(0, Math.max(0, version.indexOf('@'))), UTF_8);
     }
 
+    /** When the object was written, as the store spells it. */
+    public static String lastModifiedOf(String version) {
+        return URLDecoder.decode(version.substring(version.indexOf('@') + 1), UTF_8);
+    }
+
     /** When the object was written. */
     public static Instant timeOf(StoredFile file) throws IOException {
-        String time = URLDecoder.decode(file.version().substring(file.version().indexOf('@') + 1), UTF_8);
+        String time = lastModifiedOf(file.version());
         try {
             return Instant.parse(time);
         } catch (DateTimeParseException e) {

@@ -18,7 +18,6 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import shardproof.common.Code;
 import shardproof.format.FileContent;
 import shardproof.format.FileFault;
 import shardproof.format.RowReader.RowGroups;
@@ -176,11 +175,6 @@ public final class FileParser implements AutoCloseable {
     private static RowScanner.Result plus(RowScanner.Result left, RowScanner.Result right) {
         Map<String, Long> unmapped = new TreeMap<>(left.unmapped());
         right.unmapped().forEach((value, rows) -> unmapped.merge(value, rows, Long::sum));
-        FileFault first = left.deferredFault();
-        FileFault second = right.deferredFault();
-        // A fault that stops every shard must not hide behind one that stops only a few.
-        boolean secondCounts =
-                first == null || (second != null && first.code() == Code.READ_BACK && second.code() != first.code());
         return new RowScanner.Result(
                 left.rows() + right.rows(),
                 left.outsideRows() + right.outsideRows(),
@@ -189,7 +183,7 @@ public final class FileParser implements AutoCloseable {
                 left.extent() == null || right.extent() == null
                         ? null
                         : left.extent().plus(right.extent()),
-                secondCounts ? second : first,
+                FileFault.graver(left.deferredFault(), right.deferredFault()),
                 Sets.union(left.warnings(), right.warnings()).immutableCopy());
     }
 

@@ -70,8 +70,10 @@ final class ScanFaults {
                 : new ScanResult.Partial(scanned, faults, List.copyOf(unmapped.values()));
     }
 
-    /** The first few deferred faults, and each later one that concerns a shard which those leave out. So is the first of
-     * each code, since that decides whether keys may be listed. */
+    /**
+     * The first few deferred faults, each later one that concerns a shard which those leave out, and the first of each code,
+     * since the codes decide whether keys may be listed.
+     */
     static List<ScanResult.Deferred> deferred(List<ScannedFile> all, int shardCount) {
         List<ScanResult.Deferred> chosen = new ArrayList<>();
         BitSet covered = new BitSet();

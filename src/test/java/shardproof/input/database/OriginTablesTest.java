@@ -84,6 +84,17 @@ class OriginTablesTest extends OnNotes {
         run("verify", jobFile).expect(0);
     }
 
+    @Test
+    void aShardThatNoLongerNamesATableLeavesItToAnother() throws Exception {
+        String table = "database: '%s', table: comments1".formatted(address());
+        describeComments("shards: {0: {%s, direct: true}, 1: {path: exports/shard=1/}}".formatted(table));
+        run("verify", jobFile, "--shards", 0).expect(1);
+
+        describeComments("shards: {0: {path: exports/shard=0/}, 1: {%s, direct: true}}".formatted(table));
+
+        run("verify", jobFile).expect(0);
+    }
+
     private void addComments(int shard, String file, int first, int last) throws Exception {
         String query = "SELECT n AS id, 'comment ' || n || ' of %d' AS body FROM generate_series(%d, %d) AS ids(n)"
                 .formatted(shard, first, last);

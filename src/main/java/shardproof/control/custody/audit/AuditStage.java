@@ -41,7 +41,6 @@ import shardproof.rules.custody.AuditRule;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Lifetime;
-import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Proofs;
 import shardproof.rules.custody.WithdrawalRule;
 import shardproof.store.Place;
@@ -209,8 +208,7 @@ public final class AuditStage {
         if (AuditRule.isRetired(custody.of(shard))) {
             return Finding.refused(shard, vanished.getOrDefault(shard, AuditRule.RETIRED));
         }
-        Obligation blank = wholeJob ? custody.blank(shard) : null;
-        Refusal unaccounted = blank != null ? AuditRule.blank(blank) : null;
+        Refusal unaccounted = wholeJob ? AuditRule.ofBlank(custody, shard) : null;
         if (custody.open(shard).isEmpty()) {
             return Finding.refused(
                     shard, unaccounted != null ? unaccounted : vanished.getOrDefault(shard, AuditRule.UNKNOWN_SHARD));

@@ -25,7 +25,7 @@ import shardproof.rules.custody.SecondCopyRule;
 record SecondCopyStage(ScanStage sides) {
     /** Replaces those of the comparisons, all of which have ended, that the rule refuses. */
     CompletableFuture<?> apply(Map<Integer, CompletableFuture<ShardComparison>> compared, List<Integer> judged) {
-        if (!sides.session().job.keysRepeat()) {
+        if (!rule().applies(sides.session().ledger.custodies())) {
             return Futures.done();
         }
         return Futures.each(judged, shard -> {
@@ -40,12 +40,26 @@ record SecondCopyStage(ScanStage sides) {
         return facts.released() == null && facts.faults().isEmpty() && (!facts.differs() || facts.topUp() != null);
     }
 
+    private SecondCopyRule rule() {
+        JobState job = sides.listing().state();
+        return new SecondCopyRule(job.custody(), job.terms(), job.context().hashKey());
+    }
+
     private CompletableFuture<ShardComparison> review(ShardComparison found) {
+        SecondCopyRule rule = rule();
+        CompletableFuture<Void> accounted = rule.mayLackRelease(found.shard())
+                ? new LaterFiles(sides)
+                        .sum(found)
+                        .thenAccept(later -> require(rule.lostRelease(found.shard(), later.rows())))
+                : Futures.done();
+        return accounted.thenCompose(done -> requireCopies(found, rule));
+    }
+
+    private CompletableFuture<ShardComparison> requireCopies(ShardComparison found, SecondCopyRule rule) {
         Session session = sides.session();
         JobState job = sides.listing().state();
         int shard = found.shard();
         Digest archive = found.facts().comparison().archive();
-        var rule = new SecondCopyRule(job.custody(), job.terms(), job.context().hashKey());
         if (archive.count() > 0) {
             require(rule.unseenRelease(session.job, shard, session.ledger.custodies()));
         }
