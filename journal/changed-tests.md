@@ -231,3 +231,9 @@ A second model read these and `KeysAndReplicasTest`. The last two rows hid [a wr
 | `UniquenessTest.runsAreGatheredWhen…` is removed | A check no longer chooses between two ways. The other tests run the one way with budgets that do and do not need the disk. |
 | `GatheredSliceTest` | A check's temporary file no longer passes through the store, where the test watched for it. The test now demands that a locator was used. |
 | `RepeatSearchTest` | The bins have moved to the caller. It demands the count and the sum too. |
+
+A second model read these, and planted two bugs.
+
+- **The load's limit is 36,000 again.** The excess came from [needless copies of two tasks](bugs/first-lookups-are-made-twice.md). The model's leads now have their real size, which the leader's patience depends on.
+- The removed case tested only a method that is gone. Nothing is lost with it.
+- `GatheredSliceTest` is as strict about joins. But no test noticed when a temporary file's checksum was ignored, and its source had one run, so it did not notice wrong numbers of runs either. `SpillFileTest` and a new case now do.

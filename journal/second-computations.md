@@ -25,7 +25,7 @@ Custody has no second side, since the source is gone. With one error injected in
 | Ask Parquet's statistics as a second index | They prune nothing for random keys. |
 | Read the key columns again without the index, and add up the rows that have a later key | **Chosen.** Proofs already had this task. The sum must be the later rows' digest. |
 
-The source's own search shows whether the later keys repeat among themselves. If they do, or the sum differs, or all keys were joined in the first place, all of the shard's keys are read and joined anew.
+The source's own search shows whether the later keys repeat among themselves, and [the source's sum vouches for it](bugs/top-up-trusts-one-search-for-repeats.md). If they do, or the sum differs, or all keys were joined in the first place, all of the shard's keys are read and joined anew.
 That replaces the doubled join of a top-up, which repeated only the last step.
 
 **The price is a read of the key columns of every archive file with rows of the shard,** where a top-up used to read only the later rows' row groups. Shards share that read, and a remote file

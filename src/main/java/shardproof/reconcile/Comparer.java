@@ -81,6 +81,7 @@ public final class Comparer {
                 sums.unequal(),
                 repeats,
                 sums.archiveKeySum(),
+                sums.sourceKeySum(),
                 attempts);
     }
 
@@ -107,7 +108,7 @@ public final class Comparer {
             }
         }
         return new Comparison(
-                sourceTotal, archiveTotal, misplacedRows, unequal, repeats, archive.keySum(shard), List.of());
+                sourceTotal, archiveTotal, misplacedRows, unequal, repeats, archive.keySum(shard), source.keySum(shard), List.of());
     }
 
     /**

@@ -277,19 +277,24 @@ public final class Judge {
             return inconsistent("the digests disagree, but the join found no offending key");
         }
         // The sides hold the same rows, and so the same keys.
-        Searched keys = facts.coverage().keys();
-        if ((!keys.skipped() && keys.sum() != sides.archiveKeySum()) || keys.repeats() != sides.repeats()) {
-            return inconsistent("the keys that were searched for repeats are not those of the archive");
-        }
-        return Ruling.of(Verdict.VERIFIED, null);
+        return ifSearched(facts, sides.archiveKeySum(), "archive");
     }
 
     private static Ruling topUp(Facts facts, TopUp parts) {
         return facts.mayBeTopUp()
                         && facts.owed() != null
                         && parts.whole().equals(facts.comparison().archive())
-                ? Ruling.of(Verdict.VERIFIED, null)
+                ? ifSearched(facts, facts.comparison().sourceKeySum(), "source")
                 : inconsistent("the parts of a top-up do not make up the archive");
+    }
+
+    /** Passes a shard if the search for repeats has had the keys that one {@code side}'s scans have added up. */
+    private static Ruling ifSearched(Facts facts, @Nullable Long keySum, String side) {
+        Searched keys = facts.coverage().keys();
+        boolean sameKeys = keys.skipped() || keySum == null || keys.sum() == keySum;
+        return sameKeys && keys.repeats() == facts.comparison().repeats()
+                ? Ruling.of(Verdict.VERIFIED, null)
+                : inconsistent("the keys that were searched for repeats are not those of the " + side);
     }
 
     private static Ruling inconsistent(String reason) {

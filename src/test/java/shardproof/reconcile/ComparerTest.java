@@ -39,7 +39,7 @@ class ComparerTest {
 
         long keySum = source.stream().mapToLong(One::fingerprint).sum();
         assertThat(compare())
-                .isEqualTo(new Comparison(Rows.digest(source), Rows.digest(source), 0, 0, 0, keySum, List.of()));
+                .isEqualTo(new Comparison(Rows.digest(source), Rows.digest(source), 0, 0, 0, keySum, keySum, List.of()));
     }
 
     @Test

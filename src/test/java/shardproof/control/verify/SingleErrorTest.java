@@ -205,6 +205,28 @@ class SingleErrorTest extends OnErasures {
         assertThat(code(site.verify(), 1)).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
     }
 
+    /** No side has just the source's keys, so only the source's own sum can vouch for their search. */
+    @ParameterizedTest
+    @CsvSource({"scan, 4", "scan, 5", "check, 4", "check, 5", "compare, 4"})
+    void anErrorHidesNoRepeatAmongTheLaterRowsOfATopUp(String step, int secondId) throws IOException {
+        releaseAll();
+        addLate(4);
+        site.write("source/shard=1/z-again", Row.range(1, secondId, secondId));
+        site.write(archive(1) + ".z-again", Row.range(1, secondId, secondId));
+        switch (step) {
+            case "scan" ->
+                err(
+                        1,
+                        task -> task instanceof ScanTask.Scan scan && scan.chunk().owner() == 1,
+                        flippingFactorFor("z-again"));
+            case "check" -> err(1, CompareTask.CheckUnique.class::isInstance, SingleErrorTest::withARowInAnotherBin);
+            default -> err(1, task -> task instanceof CompareTask.Compare it && it.repeats() > 0, SingleErrorTest::withoutRepeats);
+        }
+
+        assertThat(code(site.verify(), 1)).isEqualTo(secondId == 4 ? Code.RELEASED_ROWS_AT_RISK : null);
+        assertHasErred();
+    }
+
     @Test
     void aSecondReadWithWrongFactorsCountsForNothing() throws IOException {
         site.write(archive(1), Row.altered(1));
@@ -508,6 +530,20 @@ class SingleErrorTest extends OnErasures {
         } finally {
             kernels.set(scanner, sound);
         }
+    }
+
+    private static Report withARowInAnotherBin(Assignment assignment, TaskContext context, Consumer<String> beforeFile) {
+        Report report = TaskRunner.run(assignment, context, beforeFile);
+        Uniqueness.Finding found = ((CompareResult.Checked) report.result()).finding();
+        var wrong = new Uniqueness.Finding(found.rows(), 0, found.keySum() + (1L << 56), null, null);
+        return with(report, new CompareResult.Checked(wrong));
+    }
+
+    private static Report withoutRepeats(Assignment assignment, TaskContext context, Consumer<String> beforeFile) {
+        Report report = TaskRunner.run(assignment, context, beforeFile);
+        ObjectNode result = Json.MAPPER.valueToTree(report.result());
+        result.withObjectProperty("comparison").put("repeats", 0);
+        return with(report, Json.MAPPER.treeToValue(result, Result.class));
     }
 
     private static Report withRecords(Report report, TaskContext context, UnaryOperator<FileRecord> change)
