@@ -62,7 +62,7 @@ record TaskTraits(int rank, int owner, long weight, Kind kind, long effort, bool
             case ScanTask.Scan scan -> Effort.of(scan.chunk().span().files(), bytes);
             case OffenderTask.ReadBuckets read -> Effort.of(1, read.bytes());
             case CompareTask.Extract extract -> Effort.of(1, extract.bytes());
-            case CompareTask.CheckUnique check -> Math.max(1, check.subject().rows());
+            case CompareTask.CheckUnique check -> Effort.ofCheck(check.subject().rows());
             case ProbeTask.Expiry expiry -> Math.max(1, expiry.shards().size());
             default -> 1;
         };
