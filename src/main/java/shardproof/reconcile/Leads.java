@@ -28,6 +28,11 @@ public record Leads(
         this(shard, keys, List.of(), buckets, misplaced, false);
     }
 
+    /** About how many keys an object names, by its size. A key takes a byte for every seven bits. */
+    public static long likelyKeys(Ref stored) {
+        return stored.bytes() / Math.ceilDiv(DifferenceTable.KEY_BITS, 7);
+    }
+
     /** The leads of all the shards in an object. */
     public static List<Leads> read(Scratch scratch, Ref stored) throws IOException {
         return scratch.load(stored).read(0, Integer.MAX_VALUE).stream()

@@ -93,6 +93,7 @@ record Answers(
     /** The share of absent keys that an archive file's filter mistakes for present ones. */
     private static final double FALSE_HITS = 1 / 45_000.0;
 
+    private static final long LEAD_BYTES = 7;
     private static final int ENTRY_BYTES = 40;
     static final int RUN_INDEX_BYTES = 4 + RUN_BLOCKS * ENTRY_BYTES;
     private static final int JOIN_RECORD_BYTES = 100;
@@ -350,8 +351,8 @@ record Answers(
     private CompareResult.Compared compared(CompareTask.Compare task) {
         Digest source = digest(rows(task.source()));
         int unequal = damaged.contains(task.shard()) ? DAMAGED_KEYS : 0;
-        List<Attempt> attempts =
-                unequal == 0 ? List.of() : List.of(Attempt.join(ref(task, task.shard(), 1), Digest.EMPTY));
+        Ref leads = new Ref(name(task, task.shard()), 4 + ENTRY_BYTES, DAMAGED_KEYS * LEAD_BYTES);
+        List<Attempt> attempts = unequal == 0 ? List.of() : List.of(Attempt.join(leads, Digest.EMPTY));
         return new CompareResult.Compared(
                 new Comparison(source, source.minus(difference(unequal)), 0, unequal, 0, attempts));
     }

@@ -54,9 +54,8 @@ class ControlPlaneLoadTest {
         assertThat(load.figures.get("listing and probing requests for the run").intValue())
                 .isBetween(240, 2000);
         assertThat(load.figures.get("tasks for the run").intValue()).isLessThan(4500);
-        // Each of the 1,000 bad keys takes two small reads, which spare the search of its shard's whole index.
         assertThat(load.figures.get("requests to the work store for the run").intValue())
-                .isLessThan(36_000 + 2 * 1000);
+                .isLessThan(36_000);
         // One listing, and each page of the manifests once. The archive's 1,000 are read again for their files'
         // encryption keys.
         assertThat(load.figures

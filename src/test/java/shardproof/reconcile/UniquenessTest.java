@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.Json;
 import shardproof.reconcile.Rows.One;
@@ -241,6 +242,63 @@ class UniquenessTest {
                     .containsAll(Lists.transform(byRun.get(run).subList(0, 10), key -> (int) (key >>> 56)))
                     .hasSizeLessThanOrEqualTo(precise ? 12 : 256);
         }
+    }
+
+    /** The runs of a remote store arrive in any order. A few keys lie at the ends of groups, and one may fill its bin. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void anyShardsRepeatsAreCountedAndLocatedExactly(long seed) throws IOException {
+        var dice = new Random(seed);
+        var remote = new Scratch(store, "s3://work/", "job");
+        List<Long> all = new ArrayList<>();
+        List<Ref> runs = new ArrayList<>();
+        for (int left = 1 + dice.nextInt(30); left > 0; left--) {
+            int from = all.size();
+            dice.longs(1 + dice.nextInt(3000)).forEach(all::add);
+            all.add(((long) dice.nextInt(16) << 60) - dice.nextInt(2));
+            all.addAll(Collections.nCopies(dice.nextInt(20) == 0 ? 2000 : dice.nextInt(2), all.get(dice.nextInt(all.size()))));
+            var index = new SourceIndex(remote, AMPLE);
+            index.add(0, 0, new Rows(Lists.transform(all.subList(from, all.size()), value -> One.keyed(0, value))));
+            runs.addAll(index.finish());
+        }
+        long budget = 2000L << dice.nextInt(14);
+        long statedRows = (long) all.size() << dice.nextInt(10);
+        List<Ref> read = runs;
+        boolean regrouped = dice.nextBoolean();
+        if (regrouped) {
+            try (var draft = new Draft(remote, 1, budget, folder)) {
+                read = Uniqueness.regroup(remote, runs, 0, Slice.ALL, 16, budget + 100_000, draft);
+            }
+        }
+
+        List<Uniqueness.Finding> found = new ArrayList<>();
+        for (Slice slice : Uniqueness.slices(256, 256 >> dice.nextInt(6))) {
+            var subject = new Subject(read, statedRows, slice, regrouped, true);
+            found.add(Uniqueness.check(remote, subject, CAP, budget, folder));
+        }
+
+        assertThat(found.stream().mapToLong(Uniqueness.Finding::rows).sum()).isEqualTo(all.size());
+        assertThat(found.stream().mapToLong(Uniqueness.Finding::distinct).sum())
+                .isEqualTo(Set.copyOf(all).size());
+        assertThat(found.stream().mapToLong(Uniqueness.Finding::keySum).sum()).isEqualTo(all.stream().reduce(0L, Long::sum));
+        List<Long> sought = List.copyOf(shortened(
+                dice.ints(100, 0, all.size()).mapToObj(all::get).toList()));
+        var wanted = new Wanted(List.of(new Leads(0, sought, List.of(), List.of())), Side.SOURCE);
+        RunGroups groups = KeyLocator.locate(
+                remote, found.stream().flatMap(each -> each.locators().stream()).toList(), runs.size(), sought);
+        for (int run = 0; run < runs.size(); run++) {
+            var located = new ArrayList<Integer>();
+            SourceIndex.forEach(SourceIndex.read(remote.open(runs.get(run)), 0, 255), 0, 255, (segment, keys, size) -> {
+                if (wanted.countNamed(keys, size) > 0) {
+                    located.add(segment.group);
+                }
+            });
+            assertThat(located).allMatch(groups.in(run)::get);
+        }
+    }
+
+    private static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("uniqueness.seeds", 12));
     }
 
     @Test

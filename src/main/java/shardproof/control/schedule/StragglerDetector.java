@@ -8,6 +8,9 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import shardproof.reconcile.Leads;
+import shardproof.task.CompareTask;
+import shardproof.task.Task;
 
 /** Learns how long each kind of task takes, to tell which ones are slow. */
 final class StragglerDetector {
@@ -15,6 +18,9 @@ final class StragglerDetector {
 
     /** For a kind that several workers run and none has finished, which says more of the tasks than of the workers. */
     private static final int UNKNOWN_SLOW_TICKS = 60 * TICKS_PER_SECOND;
+
+    /** One round of a task's requests to a remote store. */
+    private static final int READS_PER_TICK = 64;
 
     private final Map<TaskTraits.Kind, Usual> byKind = new HashMap<>();
 
@@ -64,7 +70,17 @@ final class StragglerDetector {
                     : runningUnknown.getOrDefault(task.traits.kind(), Set.of()).size() > 1
                             ? UNKNOWN_SLOW_TICKS
                             : SLOW_TICKS;
-            return (double) (now - task.since) > limit;
+            return (double) (now - task.since) > Math.max(limit, leastTicks(task.assignment.task()));
         };
+    }
+
+    /** A task of a thousand small reads is not slow after two seconds, and a copy would only repeat them. */
+    private static long leastTicks(Task<?> task) {
+        long reads = switch (task) {
+            case CompareTask.LocateKeys locate -> Leads.likelyKeys(locate.leads());
+            case CompareTask.Join join -> join.inputs().size();
+            default -> 0;
+        };
+        return Math.min(SLOW_TICKS + 2 * reads / READS_PER_TICK, UNKNOWN_SLOW_TICKS);
     }
 }

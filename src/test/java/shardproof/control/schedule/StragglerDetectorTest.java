@@ -3,7 +3,16 @@ package shardproof.control.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
+import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
+import shardproof.reconcile.Join;
+import shardproof.reconcile.Leads;
+import shardproof.reconcile.Side;
+import shardproof.workstore.MemoryStore;
+import shardproof.workstore.Ref;
+import shardproof.workstore.Scratch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,6 +47,22 @@ class StragglerDetectorTest {
         assertThat(detector.slow(List.of(task), task.since + (long) seconds * TICKS_PER_SECOND)
                         .test(task))
                 .isEqualTo(slow);
+    }
+
+    /** Its copy would repeat every read. */
+    @ParameterizedTest
+    @CsvSource({"1, 3, true", "1000, 5, false", "1000, 6, true", "100000, 61, true"})
+    void theFirstTaskOfManySmallReadsIsGivenTheirTime(int reads, int seconds, boolean slow) throws IOException {
+        Ref leads = new Leads(0, Collections.nCopies(reads, 1L << 43), List.of(), List.of())
+                .store(new Scratch(new MemoryStore(), "/work/", "job"));
+        List<Join.Input> inputs = Collections.nCopies(reads, new Join.Input(leads, Side.SOURCE, true));
+        List<OpenTask> tasks = List.of(
+                open(new CompareTask.LocateKeys(List.of(), 8, leads)),
+                open(new CompareTask.Join(0, 1, inputs, Slice.ALL, 1, List.of())));
+
+        Predicate<OpenTask> isSlow = new StragglerDetector().slow(tasks, (long) seconds * TICKS_PER_SECOND);
+
+        assertThat(tasks).map(isSlow::test).containsExactly(slow, slow);
     }
 
     private static OpenTask check(long rows) {
