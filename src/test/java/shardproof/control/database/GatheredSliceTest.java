@@ -9,6 +9,7 @@ import static shardproof.reconcile.Verdict.MISMATCH;
 import static shardproof.reconcile.Verdict.VERIFIED;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -99,6 +100,24 @@ class GatheredSliceTest extends OnSite {
         assertThat(found).flatMap(Offender::sourceFiles).containsExactly(site.path(source(1)) + ".late");
         assertThat(found).flatMap(Offender::archiveFiles).containsExactly(site.path(archive(4)) + ".late");
         assertThat(gatherers).contains(CompareTask.Join.class);
+    }
+
+    /** The unread files make each folder a scan and a second read of its own. */
+    @Test
+    void eachSecondReadKnowsTheNumbersOfItsOwnRuns() throws IOException {
+        for (int id = 4; id < 8; id++) {
+            site.write("source/shard=1/" + id + "/rows", List.of(Row.of(1, id)));
+            try (var sparse = new RandomAccessFile(site.path("source/shard=1/" + id + "/.rows.crc").toFile(), "rw")) {
+                sparse.setLength(40 << 20);
+            }
+        }
+        site.write(archive(1) + ".late", List.of(Row.of(1, 4), Row.of(1, 6)));
+
+        JobStatus status = site.verify();
+
+        assertThat(offenders(status, 1)).containsExactlyInAnyOrder("missing 1/5", "missing 1/7");
+        assertThat(status.counters()).containsEntry("locateKeysTasks", 1L);
+        assertThat(status.counters().get("extractTasks")).isGreaterThan(4);
     }
 
     @Test
