@@ -15,9 +15,6 @@ import shardproof.common.Sha256;
 
 /** A scratch object that is made block by block. One that outgrows its share of the heap moves to a temporary file. */
 public final class Draft implements AutoCloseable {
-    /** A channel copies what it is given at once to memory outside the heap, and keeps that memory. */
-    private static final int WRITE_BYTES = 256 << 10;
-
     private final Scratch scratch;
     private final Path folder;
     private final long limitBytes;
@@ -120,9 +117,7 @@ public final class Draft implements AutoCloseable {
         return file;
     }
 
-    private static void write(FileChannel to, ByteBuffer bytes) throws IOException {
-        for (int at = bytes.position(); at < bytes.limit(); ) {
-            at += to.write(bytes.slice(at, Math.min(WRITE_BYTES, bytes.limit() - at)));
-        }
+    private void write(FileChannel to, ByteBuffer bytes) throws IOException {
+        SpillFile.write(to, bytes, folder);
     }
 }

@@ -17,6 +17,9 @@ import java.util.zip.CRC32C;
 
 /** A temporary file of equally long arrays of words, which one thread writes only to read them again. */
 public final class SpillFile implements AutoCloseable {
+    /** A channel copies what it is given at once to memory outside the heap, and keeps that memory. */
+    private static final int WRITE_BYTES = 256 << 10;
+
     private final Path folder;
     private final FileChannel channel;
     private final Arena arena = Arena.ofConfined();
@@ -38,12 +41,22 @@ public final class SpillFile implements AutoCloseable {
         return FileChannel.open(Files.createTempFile(folder, "draft", null), READ, WRITE, DELETE_ON_CLOSE);
     }
 
+    /** The system's own message names no path, and an operator would take it for one about the work store. */
+    static void write(FileChannel to, ByteBuffer bytes, Path folder) throws IOException {
+        try {
+            for (int at = bytes.position(); at < bytes.limit(); ) {
+                at += to.write(bytes.slice(at, Math.min(WRITE_BYTES, bytes.limit() - at)));
+            }
+        } catch (IOException e) {
+            throw new IOException(folder + ": cannot take a worker's temporary file: " + e.getMessage(), e);
+        }
+    }
+
     public Spilled write(long[] words) throws IOException {
         buffer.copyFrom(MemorySegment.ofArray(words));
         var spilled = new Spilled(size, checksum());
-        for (ByteBuffer rest = buffer.asByteBuffer(); rest.hasRemaining(); ) {
-            size += channel.write(rest, size);
-        }
+        write(channel, buffer.asByteBuffer(), folder);
+        size += buffer.byteSize();
         return spilled;
     }
 

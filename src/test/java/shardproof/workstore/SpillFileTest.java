@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,5 +31,15 @@ class SpillFileTest {
                     .withMessageContaining("shorter");
         }
         assertThat(folder).isEmptyDirectory();
+    }
+
+    @Test
+    void aRefusedWriteNamesItsFolder(@TempDir Path folder) throws IOException {
+        FileChannel closed = SpillFile.newChannel(folder);
+        closed.close();
+
+        assertThatIOException()
+                .isThrownBy(() -> SpillFile.write(closed, ByteBuffer.allocate(1), folder))
+                .withMessageStartingWith(folder + ": ");
     }
 }
