@@ -560,6 +560,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 
 - [A busy second worker made a sound gate exit with 3](busy-second-worker-refuses-gate.md)
 - [The drill-down of 1,000 workers could stall the leader](drill-down-stalls-a-large-fleet.md)
+- [After an empty shard, a hung check of keys would get no copy for days](empty-shard-shields-hung-check.md)
 - [A file that stopped workers in its fetch got a sound one refused](fetch-blames-the-file-before.md)
 - [A gate gave up before a sound table had had its turn](locked-tables-crowd-out-others.md)
 - [Locked tables kept all of a server's connections](locked-tables-hold-all-connections.md)
@@ -592,6 +593,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [An unfinished export stayed VERIFIED if an earlier version had released it](old-release-of-unfinished-export.md)
 - [A repair of one file scans its whole chunk again](repair-rescans-unchanged-files.md) (**left open**)
 - [Rot that an S3 work store detected hung `verify`](rotten-scratch-hangs-verify.md)
+- [One error let a top-up pass with a doubled key](top-up-trusts-one-search-for-repeats.md)
 - [One wrong bit let a top-up repeat a released key](top-up-trusts-unchecked-numbers.md)
 - [A bad sector in scratch hung `verify`](unreadable-scratch-hangs.md)
 
@@ -792,6 +794,10 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [After two upgrades, a verdict escaped `verify-again`](two-hop-verdict-not-judged-again.md)
 - [A verdict was recorded although its second listing was dropped](verdict-without-second-listing.md)
 
+## `load`
+
+- [A drill-down's first lookups and first join were made twice](first-lookups-are-made-twice.md)
+
 ## `log.local`
 
 - [The advice for a damaged state left the bundles out](damaged-state-advice-drops-releases.md)
@@ -965,6 +971,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 
 - [A bundle left out large key indexes](bundle-leaves-out-large-key-runs.md)
 - [A failed task's large buffers stayed in memory until a collection](failed-task-drops-its-buffers.md)
+- [A worker's full disk was reported without its folder](full-spill-disk-names-no-folder.md)
 - [A deletion that landed late destroyed a release's manifest](late-delete-loses-manifest.md)
 - [A restore dropped key indexes of over 64 MB](restore-drops-large-key-runs.md)
 

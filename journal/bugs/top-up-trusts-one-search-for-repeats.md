@@ -11,6 +11,6 @@ Yet only the source's search tells whether the later keys repeat among themselve
 **Fix.** A comparison also reports the source's own sum, which its scans already kept, and a top-up's search must have that. Each row adds the checksum of its scanner's factors to it, so it shows a flipped factor as well.
 The count of repeats is held to the leader's own, as for a whole export. A contradiction has the shard's source scanned again.
 
-**What stays.** An error that changes the fingerprint of just one of the two copies, and leaves the factors alone, is in both sums. Closing that takes a second check of keys, on the fingerprints that the top-up reads anew.
+An error in just one copy's fingerprint is in both of those sums. [The listing of the later keys](top-up-trusts-unchecked-numbers.md) shows it, since that reads them anew.
 
 **Test.** `SingleErrorTest.anErrorHidesNoRepeatAmongTheLaterRowsOfATopUp`.
