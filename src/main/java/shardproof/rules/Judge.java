@@ -210,6 +210,11 @@ public final class Judge {
         if (!facts.isComparable()) {
             return Ruling.of(Verdict.REFUSED, objection);
         }
+        // A top-up's archive has the owed keys too, so the source's sum stands in. A wrong one also fails sound top-ups.
+        boolean afterRelease = facts.topUp() != null || facts.remaining() != null;
+        if (afterRelease && facts.mayBeTopUp() && !wasSearched(facts, sides.sourceKeySum())) {
+            return inconsistent("the keys that were searched for repeats are not those of the source");
+        }
         Ruling ruling = facts.topUp() == null ? compare(facts, drilled) : topUp(facts, facts.topUp());
         Obligation lost = owed == null ? null : owed.lostRelease();
         // After an erasure, a whole export that holds every release may have fewer rows than were released.
@@ -277,24 +282,25 @@ public final class Judge {
             return inconsistent("the digests disagree, but the join found no offending key");
         }
         // The sides hold the same rows, and so the same keys.
-        return ifSearched(facts, sides.archiveKeySum(), "archive");
+        if (!wasSearched(facts, sides.archiveKeySum())) {
+            return inconsistent("the keys that were searched for repeats are not those of the archive");
+        }
+        return Ruling.of(Verdict.VERIFIED, null);
     }
 
     private static Ruling topUp(Facts facts, TopUp parts) {
         return facts.mayBeTopUp()
                         && facts.owed() != null
                         && parts.whole().equals(facts.comparison().archive())
-                ? ifSearched(facts, facts.comparison().sourceKeySum(), "source")
+                ? Ruling.of(Verdict.VERIFIED, null)
                 : inconsistent("the parts of a top-up do not make up the archive");
     }
 
-    /** Passes a shard if the search for repeats has had the keys that one {@code side}'s scans have added up. */
-    private static Ruling ifSearched(Facts facts, @Nullable Long keySum, String side) {
+    /** Whether the search for repeats has had the keys that one side's scans have added up, and its count has arrived. */
+    private static boolean wasSearched(Facts facts, @Nullable Long keySum) {
         Searched keys = facts.coverage().keys();
-        boolean sameKeys = keys.skipped() || keySum == null || keys.sum() == keySum;
-        return sameKeys && keys.repeats() == facts.comparison().repeats()
-                ? Ruling.of(Verdict.VERIFIED, null)
-                : inconsistent("the keys that were searched for repeats are not those of the " + side);
+        return (keys.skipped() || keySum == null || keys.sum() == keySum)
+                && keys.repeats() == facts.comparison().repeats();
     }
 
     private static Ruling inconsistent(String reason) {
