@@ -108,7 +108,14 @@ public final class Comparer {
             }
         }
         return new Comparison(
-                sourceTotal, archiveTotal, misplacedRows, unequal, repeats, archive.keySum(shard), source.keySum(shard), List.of());
+                sourceTotal,
+                archiveTotal,
+                misplacedRows,
+                unequal,
+                repeats,
+                archive.keySum(shard),
+                source.keySum(shard),
+                List.of());
     }
 
     /**

@@ -210,7 +210,8 @@ public final class Judge {
         if (!facts.isComparable()) {
             return Ruling.of(Verdict.REFUSED, objection);
         }
-        // A top-up's archive has the owed keys too, so the source's sum stands in. A wrong one also fails sound top-ups.
+        // A top-up's archive has the owed keys too, so the source's sum stands in. A wrong one also fails sound
+        // top-ups.
         boolean afterRelease = facts.topUp() != null || facts.remaining() != null;
         if (afterRelease && facts.mayBeTopUp() && !wasSearched(facts, sides.sourceKeySum())) {
             return inconsistent("the keys that were searched for repeats are not those of the source");

@@ -39,7 +39,8 @@ class ComparerTest {
 
         long keySum = source.stream().mapToLong(One::fingerprint).sum();
         assertThat(compare())
-                .isEqualTo(new Comparison(Rows.digest(source), Rows.digest(source), 0, 0, 0, keySum, keySum, List.of()));
+                .isEqualTo(
+                        new Comparison(Rows.digest(source), Rows.digest(source), 0, 0, 0, keySum, keySum, List.of()));
     }
 
     @Test

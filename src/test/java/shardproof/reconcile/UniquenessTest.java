@@ -256,7 +256,8 @@ class UniquenessTest {
             int from = all.size();
             dice.longs(1 + dice.nextInt(3000)).forEach(all::add);
             all.add(((long) dice.nextInt(16) << 60) - dice.nextInt(2));
-            all.addAll(Collections.nCopies(dice.nextInt(20) == 0 ? 2000 : dice.nextInt(2), all.get(dice.nextInt(all.size()))));
+            all.addAll(Collections.nCopies(
+                    dice.nextInt(20) == 0 ? 2000 : dice.nextInt(2), all.get(dice.nextInt(all.size()))));
             var index = new SourceIndex(remote, AMPLE);
             index.add(0, 0, new Rows(Lists.transform(all.subList(from, all.size()), value -> One.keyed(0, value))));
             runs.addAll(index.finish());
@@ -280,9 +281,10 @@ class UniquenessTest {
         assertThat(found.stream().mapToLong(Uniqueness.Finding::rows).sum()).isEqualTo(all.size());
         assertThat(found.stream().mapToLong(Uniqueness.Finding::distinct).sum())
                 .isEqualTo(Set.copyOf(all).size());
-        assertThat(found.stream().mapToLong(Uniqueness.Finding::keySum).sum()).isEqualTo(all.stream().reduce(0L, Long::sum));
-        List<Long> sought = List.copyOf(shortened(
-                dice.ints(100, 0, all.size()).mapToObj(all::get).toList()));
+        assertThat(found.stream().mapToLong(Uniqueness.Finding::keySum).sum())
+                .isEqualTo(all.stream().reduce(0L, Long::sum));
+        List<Long> sought = List.copyOf(
+                shortened(dice.ints(100, 0, all.size()).mapToObj(all::get).toList()));
         var wanted = new Wanted(List.of(new Leads(0, sought, List.of(), List.of())), Side.SOURCE);
         RunGroups groups = KeyLocator.locate(
                 remote, found.stream().flatMap(each -> each.locators().stream()).toList(), runs.size(), sought);

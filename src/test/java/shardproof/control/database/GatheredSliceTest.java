@@ -107,7 +107,8 @@ class GatheredSliceTest extends OnSite {
     void eachSecondReadKnowsTheNumbersOfItsOwnRuns() throws IOException {
         for (int id = 4; id < 8; id++) {
             site.write("source/shard=1/" + id + "/rows", List.of(Row.of(1, id)));
-            try (var sparse = new RandomAccessFile(site.path("source/shard=1/" + id + "/.rows.crc").toFile(), "rw")) {
+            try (var sparse = new RandomAccessFile(
+                    site.path("source/shard=1/" + id + "/.rows.crc").toFile(), "rw")) {
                 sparse.setLength(40 << 20);
             }
         }

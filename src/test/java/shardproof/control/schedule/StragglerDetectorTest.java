@@ -7,21 +7,21 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
-import shardproof.reconcile.Join;
-import shardproof.reconcile.Leads;
-import shardproof.reconcile.Side;
-import shardproof.workstore.MemoryStore;
-import shardproof.workstore.Ref;
-import shardproof.workstore.Scratch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import shardproof.task.Assignment;
+import shardproof.reconcile.Join;
+import shardproof.reconcile.Leads;
+import shardproof.reconcile.Side;
 import shardproof.reconcile.Slice;
 import shardproof.reconcile.Uniqueness;
+import shardproof.task.Assignment;
 import shardproof.task.CompareTask;
 import shardproof.task.ProbeTask;
 import shardproof.task.Task;
+import shardproof.workstore.MemoryStore;
+import shardproof.workstore.Ref;
+import shardproof.workstore.Scratch;
 
 class StragglerDetectorTest {
     /** A copy would ask the store about every file once more. */

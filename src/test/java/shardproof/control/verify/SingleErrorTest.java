@@ -217,10 +217,15 @@ class SingleErrorTest extends OnErasures {
             case "scan" ->
                 err(
                         1,
-                        task -> task instanceof ScanTask.Scan scan && scan.chunk().owner() == 1,
+                        task -> task instanceof ScanTask.Scan scan
+                                && scan.chunk().owner() == 1,
                         flippingFactorFor("z-again"));
             case "check" -> err(1, CompareTask.CheckUnique.class::isInstance, SingleErrorTest::withARowInAnotherBin);
-            default -> err(1, task -> task instanceof CompareTask.Compare it && it.repeats() > 0, SingleErrorTest::withoutRepeats);
+            default ->
+                err(
+                        1,
+                        task -> task instanceof CompareTask.Compare it && it.repeats() > 0,
+                        SingleErrorTest::withoutRepeats);
         }
 
         assertThat(code(site.verify(), 1)).isEqualTo(secondId == 4 ? Code.RELEASED_ROWS_AT_RISK : null);
@@ -532,7 +537,8 @@ class SingleErrorTest extends OnErasures {
         }
     }
 
-    private static Report withARowInAnotherBin(Assignment assignment, TaskContext context, Consumer<String> beforeFile) {
+    private static Report withARowInAnotherBin(
+            Assignment assignment, TaskContext context, Consumer<String> beforeFile) {
         Report report = TaskRunner.run(assignment, context, beforeFile);
         Uniqueness.Finding found = ((CompareResult.Checked) report.result()).finding();
         var wrong = new Uniqueness.Finding(found.rows(), 0, found.keySum() + (1L << 56), null, null);
