@@ -70,7 +70,7 @@ final class StragglerDetector {
                     : runningUnknown.getOrDefault(task.traits.kind(), Set.of()).size() > 1
                             ? UNKNOWN_SLOW_TICKS
                             : SLOW_TICKS;
-            return (double) (now - task.since) > Math.max(limit, leastTicks(task.assignment.task()));
+            return (double) (now - task.since) > Math.max(limit, (double) leastTicks(task.assignment.task()));
         };
     }
 
