@@ -2,11 +2,13 @@ package shardproof.ledger;
 
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Sets;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.reconcile.Offender;
 import shardproof.rules.Decision;
+import shardproof.rules.MisplacedRule;
 import shardproof.rules.custody.AdviceRule;
 
 /** Why a job's lists of keys must say to keep rows, where no obligation tells. {@link JobState} explains the fields. Its texts are part of the ledger's format. */
@@ -36,7 +38,7 @@ final class KeepAdvice {
     }
 
     void keepExtraRows(String why) {
-        shards.advise(Offender.Kind.EXTRA, why, KEEP_EXTRA_ROWS);
+        shards.advise(list -> list.listsExtraKeys() ? why + ": " + KEEP_EXTRA_ROWS : null, KEEP_EXTRA_ROWS);
     }
 
     /** A key is listed only once, so one that is duplicate or misplaced may be extra or altered too. */
@@ -73,7 +75,7 @@ final class KeepAdvice {
         lostVerdicts = "a job that had compared what may be the same table has been forgotten";
     }
 
-    /** Returns whether it outdated any list. Values that are known already must not, or lists would void each other for ever. */
+    /** Returns whether it was news. Values that are known already must touch no list. */
     boolean noteMisplaced(VerdictCommand.NoteMisplaced command, int version) {
         Set<String> all = Sets.union(misplacedValues, command.values());
         boolean news;
@@ -87,7 +89,23 @@ final class KeepAdvice {
         if (!news && version >= Entry.FENCED) {
             return false;
         }
-        shards.voidIf(Decision::listsExtraKeys, "a source row was found in another shard's folder", command.stamp());
+        Map<Integer, VerdictCommand.Advised> lists = command.lists();
+        if (lists == null) {
+            shards.voidIf(Decision::listsExtraKeys, "a source row was found in another shard's folder", command.stamp());
+        } else if (all.size() > MAX_MISPLACED_VALUES) {
+            keepExtraRows(MANY_MISPLACED);
+        } else {
+            shards.advise(list -> whyKeep(list, lists.get(list.shard())), MisplacedRule.KEEP_COPY);
+        }
         return true;
+    }
+
+    private static @Nullable String whyKeep(Decision list, VerdictCommand.@Nullable Advised advised) {
+        if (advised != null && advised.generation() == list.generation()) {
+            return advised.whyKeep();
+        }
+        return list.listsExtraKeys()
+                ? "source rows with some values of the shard column have lain in another shard's folder: " + MisplacedRule.KEEP_COPY
+                : null;
     }
 }

@@ -77,7 +77,16 @@ public sealed interface VerdictCommand extends Command.OfJob {
     @JsonTypeName("NoteTable")
     record NoteTable(String job, int shard, Trail.@Nullable DifferingTable differing) implements VerdictCommand {}
 
-    /** Remembers the shard column's values of source rows that were reported as misplaced, and as archived. */
+    /**
+     * Remembers the shard column's values of source rows that were reported as misplaced, and as archived.
+     *
+     * @param lists by shard, those with extra rows that the sender has held against the values. Any other such list says to
+     *     keep its rows. An entry from before there was this field voids them all instead.
+     */
     @JsonTypeName("Misplaced")
-    record NoteMisplaced(String job, Set<String> values, Stamp stamp) implements VerdictCommand {}
+    record NoteMisplaced(String job, Set<String> values, Stamp stamp, @Nullable Map<Integer, Advised> lists)
+            implements VerdictCommand {}
+
+    /** {@code whyKeep} is null if no extra row of the list has one of the values. */
+    record Advised(long generation, @Nullable String whyKeep) {}
 }

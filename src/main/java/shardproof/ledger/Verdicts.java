@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.Job;
@@ -122,14 +123,18 @@ final class Verdicts {
 
     /** Adds advice, once, to each list that has keys of this kind. Its verdict stands, since its input is the same. */
     void advise(Offender.Kind kind, String why, String advice) {
+        advise(list -> requireNonNull(list.offences()).has(kind) ? why + ": " + advice : null, advice);
+    }
+
+    /** The same with a sentence for each list, which ends in the advice, or is null if the list needs none. */
+    void advise(Function<Decision, @Nullable String> sentences, String advice) {
         replaceAll((_, state) -> {
             Decision decision = state.verdict() == Verdict.MISMATCH ? state.decision() : null;
-            return decision != null
-                            && decision.offences() != null
-                            && decision.offences().has(kind)
-                            && !String.valueOf(decision.reason()).contains(advice)
-                    ? state.withDecision(decision.withAdvice(why + ": " + advice))
-                    : state;
+            if (decision == null || decision.offences() == null || String.valueOf(decision.reason()).contains(advice)) {
+                return state;
+            }
+            String sentence = sentences.apply(decision);
+            return sentence == null ? state : state.withDecision(decision.withAdvice(sentence));
         });
     }
 

@@ -8,6 +8,9 @@ import shardproof.reconcile.Offender;
 
 /** A misplaced source row may be purged because the archive has it, and that very copy is extra in its own shard. */
 public final class MisplacedRule {
+    /** The ledger adds this to lists too, so it is part of its format. */
+    public static final String KEEP_COPY = "an extra row with such a value may be their only copy, so keep it";
+
     private MisplacedRule() {}
 
     /** The shard column's values of the source rows that lie in another shard's folder, and may be archived. */
@@ -27,9 +30,7 @@ public final class MisplacedRule {
                 .map(offender -> offender.key().get(shardColumn))
                 .filter(misplacedValues::contains)
                 .findFirst()
-                .map(
-                        value -> "source rows with " + shardColumn + " " + value
-                                + " have lain in another shard's folder: an extra row with such a value may be their only copy, so keep it")
+                .map(value -> "source rows with " + shardColumn + " " + value + " have lain in another shard's folder: " + KEEP_COPY)
                 .orElse(null);
     }
 }

@@ -28,8 +28,8 @@ import shardproof.control.scans.ScanStage;
 import shardproof.control.tasks.ManifestInspector;
 import shardproof.control.tasks.Session;
 import shardproof.control.verify.CompareStage;
+import shardproof.control.verify.MisplacedRows;
 import shardproof.control.verify.ShardComparison;
-import shardproof.ledger.VerdictCommand;
 import shardproof.reconcile.OffenderList;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
@@ -151,15 +151,13 @@ final class FullListRound {
         });
     }
 
-    /** A misplaced row may be purged only once the ledger would guard its copy. That voids the capped lists with extra keys. */
+    /** A misplaced row may be purged only once the ledger would guard its copy. */
     private CompletableFuture<Void> noteMisplaced(BucketJoins joins) {
         Set<String> known = session.state().misplacedValues();
-        return session.commit(
-                Sets.difference(joins.misplacedValues, known).stream()
+        return new MisplacedRows(session, session.environment.stamp(caller.name()))
+                .note(Sets.difference(joins.misplacedValues, known).stream()
                         .limit(Math.max(0, BucketJoins.MOST_MISPLACED_VALUES - known.size()))
-                        .toList(),
-                part -> new VerdictCommand.NoteMisplaced(
-                        session.job.name(), new TreeSet<>(part), session.environment.stamp(caller.name())));
+                        .toList());
     }
 
     private CompletableFuture<FullList.Answer> write(BucketJoins joins) {

@@ -73,9 +73,10 @@ public record FullLists(Session session, ChangeDetector detector) {
         return refusals;
     }
 
-    /** Changes if rows that these shards could compare become owed, or are lost or moved. */
+    /** Changes if rows that these shards could compare become owed, or are lost or moved, and if more source rows are found misplaced. */
     static String groundsOfAdvice(Session session, Set<Integer> shards) {
-        return Json.sha256(new Owing(session.ledger)
+        JobState job = session.state();
+        return Json.sha256(job.misplacedValues().size(), job.lostVerdicts() != null, new Owing(session.ledger)
                 .open().keySet().stream()
                         .filter(owed ->
                                 shards.stream().anyMatch(shard -> !Scopes.areDisjoint(session.job, shard, owed)))
@@ -149,7 +150,7 @@ public record FullLists(Session session, ChangeDetector detector) {
                     Refusal stale = stands
                             ? new Refusal(
                                     Code.TRY_AGAIN,
-                                    "obligations have changed while the keys were fetched; run this again")
+                                    "the rows to keep have changed while the keys were fetched; run this again")
                             : new Refusal(
                                     Code.VERIFY_AGAIN,
                                     "files or obligations have changed while the keys were fetched; verify again");

@@ -96,35 +96,6 @@ record Decisions(Session session, JobState job) {
                 || (whole != null && whole.remainder() != null);
     }
 
-    /** Records the misplaced source rows that these decisions report, and has any report of their copies say to keep them. */
-    CompletableFuture<List<Decision>> guardMisplaced(List<Decision> decisions, Command.Stamp stamp) {
-        String column = session.job.shardColumn();
-        Set<String> found = decisions.stream()
-                .flatMap(decision -> MisplacedRule.values(
-                        listedIf(decision, offences -> offences.has(Offender.Kind.MISPLACED)), column))
-                .collect(Collectors.toCollection(TreeSet::new));
-        Set<String> known = session.state().misplacedValues();
-        Set<String> all = new HashSet<>(Sets.union(found, known));
-        session.ledger.others(session.job.name()).forEach(other -> all.addAll(other.misplacedValues()));
-        List<Decision> advised = decisions.stream()
-                .map(decision -> {
-                    String keep = all.isEmpty()
-                            ? null
-                            : MisplacedRule.whyKeep(listedIf(decision, Decision.Offences::hasExtraRows), column, all);
-                    return keep == null ? decision : decision.withAdvice(keep);
-                })
-                .toList();
-        return session.commit(
-                        List.copyOf(Sets.difference(found, known)),
-                        part -> new VerdictCommand.NoteMisplaced(session.job.name(), new TreeSet<>(part), stamp))
-                .thenApply(noted -> advised);
-    }
-
-    private static List<Offender> listedIf(Decision decision, Predicate<Decision.Offences> concerned) {
-        Decision.Offences offences = decision.offences();
-        return offences != null && concerned.test(offences) ? offences.listed().read() : List.of();
-    }
-
     /** Lists fewer keys if they are so long that they would not fit in an entry. */
     Decision.Offences offences(DrillDown.Outcome outcome, ScanStage.Archive archive) {
         OffenderList packed = outcome.offenders();

@@ -287,7 +287,7 @@ final class Round {
         List<Decision> made = await(Futures.each(pending, each -> each)).stream()
                 .flatMap(List::stream)
                 .toList();
-        List<Decision> guarded = await(decisions.guardMisplaced(made, session.environment.stamp(caller)));
+        List<Decision> guarded = await(new MisplacedRows(session, session.environment.stamp(caller)).guard(made));
         List<Decision> current = areOutages(guarded) ? guarded : stillTrue(guarded);
         await(pin(current));
         for (List<Decision> entry : Decisions.entries(current)) {

@@ -95,6 +95,23 @@ class FullListBesideAuditsTest extends OnSite {
         assertThat(site.release(1, null).refusal()).isNull();
     }
 
+    @Test
+    void aListWithTheCopyOfARowThatIsFoundMisplacedMeanwhileIsNotHandedOver() throws IOException {
+        site.move(Site.source(3), "source/shard=2/leftover");
+        var generations = Map.of(0, site.verify(0).shards().getFirst().generation());
+        FullList outdated =
+                site.call(new Request.ListOffenders("notes", generations)).list();
+        assertThat(outdated.keptKeys()).isZero();
+
+        site.verify(2);
+
+        assertThat(end(outdated).get(0).code()).isEqualTo(Code.TRY_AGAIN);
+        FullList list =
+                site.call(new Request.ListOffenders("notes", generations)).list();
+        assertThat(list.keptKeys()).isPositive();
+        assertThat(end(list)).isEmpty();
+    }
+
     private Map<Integer, Refusal> end(FullList list) {
         return site.call(new Request.EndOffenders("notes", list.id(), list.generations(), list.advice()))
                 .refusals();

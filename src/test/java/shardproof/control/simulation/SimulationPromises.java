@@ -46,7 +46,6 @@ import shardproof.manifest.Page;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
-import shardproof.rules.InvalidationRule;
 import shardproof.rules.Release;
 import shardproof.rules.ShardState;
 import shardproof.task.Assignment;
@@ -410,7 +409,7 @@ final class SimulationPromises {
         Decision.Basis stood = old.standing();
         boolean stays = stood != null
                 && now.standing() != null
-                && (Objects.equals(old.decision(), now.decision()) || onlyAnObjectionChanged(command, old, now));
+                && (Objects.equals(old.decision(), now.decision()) || onlyAnObjectionChanged(command, old, now) || onlyAdviceWasAdded(command, old, now));
         if (stood != null && !stays && old.statement() != null) {
             voidedAt.putIfAbsent(old.statement(), events.moment());
         }
@@ -686,10 +685,18 @@ final class SimulationPromises {
                 && before.withObjection(after.objection()).equals(after);
     }
 
+    private static boolean onlyAdviceWasAdded(Command command, ShardState old, ShardState now) {
+        Decision before = Objects.requireNonNull(old.decision());
+        Decision after = Objects.requireNonNull(now.decision());
+        return command instanceof VerdictCommand.NoteMisplaced
+                && before.listsExtraKeys()
+                && Objects.requireNonNull(after.reason()).startsWith(Objects.requireNonNullElse(before.reason(), ""))
+                && after.withObjection(before.objection()).equals(before);
+    }
+
     private boolean hasCause(Command command, JobState before, Covered covered) {
         return switch (command) {
             case Command.Submit submit -> !submit.context().job().equals(before.job());
-            case VerdictCommand.NoteMisplaced _ -> InvalidationRule.listsExtraKeys(before.shard(covered.shard()));
             case VerdictCommand.Invalidate _ when onlyAudited(before.shard(covered.shard())) -> true;
             case ListingCommand.Observe _, VerdictCommand.Invalidate _ -> changedSinceRead(covered);
             default -> false;

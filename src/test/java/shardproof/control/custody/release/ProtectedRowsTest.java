@@ -115,6 +115,20 @@ class ProtectedRowsTest extends OnSite {
     }
 
     @Test
+    void aMisplacedRowThatIsFoundLaterVoidsNoListAndAdvisesOnlyThatOfItsCopy() throws IOException {
+        site.move(source(4), "source/shard=2/leftover");
+        site.write("archive/workspace=0/stray", List.of(Row.of(0, 9)));
+        site.verify(0, 1);
+        assertThat(reason(site.status(), 1)).isNull();
+
+        site.verify(2);
+
+        assertThat(verdicts(site.status())).containsOnly(MISMATCH);
+        assertThat(reason(site.status(), 1)).contains("workspace 4", "keep");
+        assertThat(reason(site.status(), 0)).isNull();
+    }
+
+    @Test
     void aNewEntryOfTheMapVoidsNoCertificateAndReadsNothing() throws IOException {
         site.write("map.csv", MAP);
         site.verifyAs(MAPPED);
