@@ -439,6 +439,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A leader that may list the archive, but not ask when it expires](leader-may-not-ask-about-expiry.md)
 - [A live archive's gate said `try-again` for ever once scratch was lost](live-gate-stuck-after-scratch-loss.md)
 - [A migrated archive was refused at its old path](migrated-archive-at-old-path.md)
+- [A misplaced row voided another shard's MISMATCH](misplaced-row-voids-a-list.md)
 - [A moved archive was taken for its source](moved-archive-taken-for-source.md)
 - [A renamed archive of hard links was taken for released files](moved-linked-archive-refused.md)
 - [An erasure in one table blocked every narrower table for good](narrower-table-blocked-for-good.md) (**left open**)
