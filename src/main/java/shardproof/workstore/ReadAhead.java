@@ -72,6 +72,20 @@ public record ReadAhead(
         return new ReadAhead(requests, bytes, SLOW_START_BYTES, SLOW_START_PATIENCE);
     }
 
+    /** The items that are fetched at once, of which there is at least one. */
+    public <T> List<T> firstRound(List<T> items, ToLongFunction<T> size) {
+        int count = 0;
+        long room = Math.min(bytes, firstBytes);
+        for (T item : items) {
+            room -= size.applyAsLong(item);
+            if (count > 0 && (count == requests || room < 0)) {
+                break;
+            }
+            count++;
+        }
+        return items.subList(0, count);
+    }
+
     /** Goes on past lost objects and then reports them together, so that one repair covers them all. */
     public <T, V> void forEach(List<T> items, ToLongFunction<T> size, Fetch<T, V> fetch, Sink<T, V> sink)
             throws IOException {

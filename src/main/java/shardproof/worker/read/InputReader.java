@@ -16,6 +16,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
@@ -354,7 +355,10 @@ public final class InputReader {
         forEach(items, files, true, () -> false, witness, visitor);
     }
 
-    /** The same, but once the worker is leaving, it hands over only the items whose fetch has begun. */
+    /**
+     * The same, but once the worker is leaving, it hands over only the items whose fetch has begun. The first round always
+     * begins, or workers that are told to leave soon after their start would pass a scan round for ever.
+     */
     public <T> void forEachConfirmedWhileStaying(
             List<T> items, Function<T, StoredFile> files, Witness witness, Visitor<T> visitor) throws IOException {
         forEach(items, files, true, context.isLeaving, witness, visitor);
@@ -388,13 +392,15 @@ public final class InputReader {
         ReadAhead ahead = careful
                 ? new ReadAhead(1, 0)
                 : readAhead(files.apply(items.getFirst())).withSlowStart();
+        ToLongFunction<T> size = item -> files.apply(item).size();
+        List<T> firstRound = ahead.firstRound(items, size);
 
         try (Buffers.Lender buffers = context.buffers.new Lender()) {
             ahead.forEach(
                     items,
-                    item -> files.apply(item).size(),
+                    size,
                     item -> {
-                        if (stopped.getAsBoolean()) {
+                        if (stopped.getAsBoolean() && !firstRound.contains(item)) {
                             return new Turn(Optional.empty());
                         }
                         if (careful) {

@@ -33,6 +33,7 @@ import shardproof.task.Report;
 import shardproof.task.ScanResult;
 import shardproof.task.ScanTask;
 import shardproof.worker.TaskRunner;
+import shardproof.worker.Worker;
 
 /** Scans that make a checkpoint after each file. */
 class ScansInPartsTest extends OnNodes {
@@ -74,6 +75,17 @@ class ScansInPartsTest extends OnNodes {
     void eachFileIsReadOnce() {
         assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
         assertThat(sound.takeReads()).hasSize(2 * Site.WORKSPACES).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void workersThatAreToldToLeaveBeforeTheirFirstFetchStillEndTheJob() {
+        Worker.Runner staying = work;
+        work = (given, context, beforeFile) -> {
+            context.isLeaving = () -> true;
+            return staying.run(given, context, beforeFile);
+        };
+
+        eachFileIsReadOnce();
     }
 
     @Test
