@@ -563,6 +563,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [The drill-down of 1,000 workers could stall the leader](drill-down-stalls-a-large-fleet.md)
 - [After an empty shard, a hung check of keys would get no copy for days](empty-shard-shields-hung-check.md)
 - [A file that stopped workers in its fetch got a sound one refused](fetch-blames-the-file-before.md)
+- [Workers that were told to leave early passed a scan round without reading it](leaving-workers-pass-a-scan-round.md) (**left open**)
 - [A gate gave up before a sound table had had its turn](locked-tables-crowd-out-others.md)
 - [Locked tables kept all of a server's connections](locked-tables-hold-all-connections.md)
 - [A lost worker's slice waited for two leases in a row](lost-slice-waits-for-two-leases.md)

@@ -91,7 +91,8 @@ final class KeepAdvice {
         }
         Map<Integer, VerdictCommand.Advised> lists = command.lists();
         if (lists == null) {
-            shards.voidIf(Decision::listsExtraKeys, "a source row was found in another shard's folder", command.stamp());
+            shards.voidIf(
+                    Decision::listsExtraKeys, "a source row was found in another shard's folder", command.stamp());
         } else if (all.size() > MAX_MISPLACED_VALUES) {
             keepExtraRows(MANY_MISPLACED);
         } else {
@@ -105,7 +106,8 @@ final class KeepAdvice {
             return advised.whyKeep();
         }
         return list.listsExtraKeys()
-                ? "source rows with some values of the shard column have lain in another shard's folder: " + MisplacedRule.KEEP_COPY
+                ? "source rows with some values of the shard column have lain in another shard's folder: "
+                        + MisplacedRule.KEEP_COPY
                 : null;
     }
 }

@@ -84,8 +84,11 @@ public sealed interface VerdictCommand extends Command.OfJob {
      *     keep its rows. An entry from before there was this field voids them all instead.
      */
     @JsonTypeName("Misplaced")
-    record NoteMisplaced(String job, Set<String> values, Stamp stamp, @Nullable Map<Integer, Advised> lists)
-            implements VerdictCommand {}
+    record NoteMisplaced(
+            String job,
+            Set<String> values,
+            Stamp stamp,
+            @Nullable Map<Integer, Advised> lists) implements VerdictCommand {}
 
     /** {@code whyKeep} is null if no extra row of the list has one of the values. */
     record Advised(long generation, @Nullable String whyKeep) {}

@@ -130,7 +130,9 @@ final class Verdicts {
     void advise(Function<Decision, @Nullable String> sentences, String advice) {
         replaceAll((_, state) -> {
             Decision decision = state.verdict() == Verdict.MISMATCH ? state.decision() : null;
-            if (decision == null || decision.offences() == null || String.valueOf(decision.reason()).contains(advice)) {
+            if (decision == null
+                    || decision.offences() == null
+                    || String.valueOf(decision.reason()).contains(advice)) {
                 return state;
             }
             String sentence = sentences.apply(decision);

@@ -30,7 +30,8 @@ public final class MisplacedRule {
                 .map(offender -> offender.key().get(shardColumn))
                 .filter(misplacedValues::contains)
                 .findFirst()
-                .map(value -> "source rows with " + shardColumn + " " + value + " have lain in another shard's folder: " + KEEP_COPY)
+                .map(value -> "source rows with " + shardColumn + " " + value + " have lain in another shard's folder: "
+                        + KEEP_COPY)
                 .orElse(null);
     }
 }

@@ -174,7 +174,8 @@ class FencedEntriesTest {
         assertThat(test.verdict(NAME, 0)).isEqualTo(MISMATCH);
         assertThat(state().shard(0).reason()).contains("keep it");
 
-        test.apply(new Entry(Entry.FENCED, new VerdictCommand.NoteMisplaced("other", Set.of("2"), STAMP, null), null, null));
+        test.apply(new Entry(
+                Entry.FENCED, new VerdictCommand.NoteMisplaced("other", Set.of("2"), STAMP, null), null, null));
         assertThat(test.verdict(NAME, 0)).isEqualTo(VOID);
     }
 
@@ -182,14 +183,17 @@ class FencedEntriesTest {
     void aMisplacedRowAdvisesEachListThatItsEntryHasNotSeenToBeUnrelated() {
         IntStream.range(0, 3).forEach(shard -> test.decide(NAME, shard, MISMATCH));
         long generation = state().shard(0).generation();
-        var unrelated = Map.of(0, new VerdictCommand.Advised(generation, null), 1, new VerdictCommand.Advised(generation + 1, null));
+        var unrelated = Map.of(
+                0, new VerdictCommand.Advised(generation, null), 1, new VerdictCommand.Advised(generation + 1, null));
 
         test.apply(new VerdictCommand.NoteMisplaced(NAME, Set.of("1"), STAMP, unrelated));
 
         assertThat(state().shard(0).reason()).isNull();
-        assertThat(List.of(1, 2)).allSatisfy(shard -> assertThat(state().shard(shard).reason()).contains("keep it"));
+        assertThat(List.of(1, 2))
+                .allSatisfy(shard -> assertThat(state().shard(shard).reason()).contains("keep it"));
 
-        Set<String> tooMany = IntStream.range(0, 10_001).mapToObj(Integer::toString).collect(Collectors.toSet());
+        Set<String> tooMany =
+                IntStream.range(0, 10_001).mapToObj(Integer::toString).collect(Collectors.toSet());
         test.apply(new VerdictCommand.NoteMisplaced(NAME, tooMany, STAMP, unrelated));
 
         assertThat(state().shard(0).reason()).contains("keep it");

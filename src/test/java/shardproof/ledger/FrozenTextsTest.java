@@ -3,6 +3,7 @@ package shardproof.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import shardproof.rules.MisplacedRule;
 import shardproof.rules.custody.AdviceRule;
 
 /** Ledgers of earlier formats hold these words in place of codes, so other words would change what their replay gives. */
@@ -20,6 +21,8 @@ class FrozenTextsTest {
                 .isEqualTo("an altered row in the archive may be the only copy of a released one, so keep it");
         assertThat(KeepAdvice.KEEP_LISTED_ROWS)
                 .isEqualTo("a listed row in the archive may be the only copy of a released one, so keep it");
+        assertThat(MisplacedRule.KEEP_COPY)
+                .isEqualTo("an extra row with such a value may be their only copy, so keep it");
         assertThat(AdviceRule.KEEP_IN_A_COPY)
                 .isEqualTo(
                         "if this archive is a rewritten copy of that job's, an extra row may be one of them, so keep it");

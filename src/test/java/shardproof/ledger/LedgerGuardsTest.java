@@ -122,7 +122,7 @@ class LedgerGuardsTest {
                         "DiscardParts[]",
                         "AlignTimeline[blocks]",
                         "DoubtHistory[cause, stamp]",
-                        "Misplaced[job, values, stamp]",
+                        "Misplaced[job, values, stamp, lists]",
                         "Release[job, shards, otherReleases, stamp, unrelated]");
         assertThat(new String(Ledger.encode(new Command.Remove(NAME)), UTF_8))
                 .isEqualTo("{\"version\":12,\"command\":{\"command\":\"Remove\",\"job\":\"notes\"}}");

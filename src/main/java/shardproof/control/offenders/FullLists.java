@@ -76,14 +76,17 @@ public record FullLists(Session session, ChangeDetector detector) {
     /** Changes if rows that these shards could compare become owed, or are lost or moved, and if more source rows are found misplaced. */
     static String groundsOfAdvice(Session session, Set<Integer> shards) {
         JobState job = session.state();
-        return Json.sha256(job.misplacedValues().size(), job.lostVerdicts() != null, new Owing(session.ledger)
-                .open().keySet().stream()
-                        .filter(owed ->
-                                shards.stream().anyMatch(shard -> !Scopes.areDisjoint(session.job, shard, owed)))
-                        .map(owed -> owed.id() + " " + owed.state() + " "
-                                + owed.home().folder())
-                        .sorted()
-                        .toList());
+        return Json.sha256(
+                job.misplacedValues().size(),
+                job.lostVerdicts() != null,
+                new Owing(session.ledger)
+                        .open().keySet().stream()
+                                .filter(owed -> shards.stream()
+                                        .anyMatch(shard -> !Scopes.areDisjoint(session.job, shard, owed)))
+                                .map(owed -> owed.id() + " " + owed.state() + " "
+                                        + owed.home().folder())
+                                .sorted()
+                                .toList());
     }
 
     private CompletableFuture<FullList.Answer> make(Caller caller, Request.ListOffenders request, int round) {

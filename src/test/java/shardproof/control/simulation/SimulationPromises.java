@@ -409,7 +409,9 @@ final class SimulationPromises {
         Decision.Basis stood = old.standing();
         boolean stays = stood != null
                 && now.standing() != null
-                && (Objects.equals(old.decision(), now.decision()) || onlyAnObjectionChanged(command, old, now) || onlyAdviceWasAdded(command, old, now));
+                && (Objects.equals(old.decision(), now.decision())
+                        || onlyAnObjectionChanged(command, old, now)
+                        || onlyAdviceWasAdded(command, old, now));
         if (stood != null && !stays && old.statement() != null) {
             voidedAt.putIfAbsent(old.statement(), events.moment());
         }
