@@ -85,7 +85,8 @@ class ScansInPartsTest extends OnNodes {
             return staying.run(given, context, beforeFile);
         };
 
-        eachFileIsReadOnce();
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        assertThat(sound.takeReads()).hasSize(2 * Site.WORKSPACES).doesNotHaveDuplicates();
     }
 
     @Test
