@@ -9,3 +9,72 @@ One machine cannot answer these. Its workers share their cores, so a dead one's 
 3. **Does the work store hold an audit of 2,000 shards,** where each archive chunk has rows of hundreds of them?
 
 32 workers of eight cores are the smallest cluster that gives chunks of the full size, some twenty deaths in a run, and a work store of many servers. All runs use the same machines, since hosts differ.
+
+## The runs
+
+`28c83c12` ran once in each setting, on AMD family 25 with AVX-512, with cold processes and 24.9 billion rows a side in 19 shards. Every run named exactly the 16,237 damaged keys.
+A dead worker was replaced at once by a new process on an empty disk, and its machine's stores stayed up. Both runs with deaths had the same seed.
+
+| Seconds | Undisturbed | Lives of 600 s, with SIGTERM | Lives of 600 s, killed |
+|---|---|---|---|
+| **The job** | **375** | **415 (1.11)** | **475 (1.27)** |
+| Workers replaced | 0 | 15 | 16 |
+| The last scan ended | 342 | 357 | 384 |
+| The last comparison | 343 | 382 | 397 |
+| From there to the last join | 27 | 28 | 74 |
+| Times the stored bytes fetched, as reported | 1.029 | 1.033 | 1.029 |
+| Workers' CPU seconds | 62,900 | 64,096 | 66,038 |
+| Cores waiting for a task | 5% | 11% | 14% |
+
+A killed worker reports nothing, so the last column's bytes lack what the dead had read. Its CPU seconds include them.
+
+### The drill-down
+
+It took 27 and 28 s, against 45 to 87 s before, on other machines of the same family. The old build did not run on these, so the 438 s of then are no fair baseline for the 375 s of now.
+**Waiting has fallen to 8% of all cores,** so the job's next gains must come from the workers' CPU time, and not from scheduling.
+
+| Phase, undisturbed | Machines | Tasks | Began | Half | 90% | Last | Tail | A task: typical; slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| List | 32 | 596 | 2.4 | 18.9 | 20.4 | 20.9 | 0.6 | 0.5; 3.6 |
+| Scan | 32 | 7,182 | 4.9 | 339.0 | 340.8 | 341.6 | 0.8 | 14.2; 142.1 |
+| Check keys | 27 | 304 | 71.6 | 276.1 | 334.3 | 338.9 | 4.6 | 25.4; 42.6 |
+| Add up and compare | 32 | 118 | 70.5 | 343.2 | 343.3 | 343.3 | 0.1 | 1.0; 3.9 |
+| Seek twins | 15 | 18 | 343.7 | 356.4 | 359.1 | 361.3 | 2.1 | 2.0; 11.7 |
+| Read again | 32 | 5,286 | 343.7 | 363.6 | 367.1 | 370.2 | 3.0 | 1.4; 11.0 |
+| Join | 17 | 17 | 368.0 | 368.7 | 368.8 | 370.7 | 1.9 | 0.7; 0.8 |
+| List again | 31 | 304 | 365.5 | 371.6 | 371.7 | 371.9 | 0.2 | 0.7; 1.0 |
+
+| Cores, up to the 90% | Worker computes | Input's store | Work store | Network and the rest | Stolen | Disk | Waits for a task | Waits for work store | Waits for input |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Scan | 72% | 12% | 6% | 4% | 4% | 0% | 0% | 0% | 1% |
+| Read again | 12% | 7% | 11% | 9% | 9% | 0% | 25% | 17% | 10% |
+| Whole job | 66% | 11% | 6% | 4% | 4% | 0% | 5% | 1% | 2% |
+
+### Dying workers
+
+**With SIGTERM the goal of 1.15 is met, and without it is missed.** Of the killed run's 100 further seconds, 54 came before the drill-down, which alone makes 1.14. The other 46 were in the drill-down, where 39% of the cores waited for the work store.
+One machine, which held a 32nd of that store, then lost 4.5 of its 8 cores to its host. The worst machines of the other runs lost 3.5 and 3.7, so that is a likely cause, and no proved one. The run was not repeated.
+
+In both runs with deaths, the checks of keys ended 14 to 25 s after the last scan, where the undisturbed run had none left. A source chunk that is scanned again holds up its shard's 16 checks, of 25 s each.
+Whether such chunks waited behind the archive's in the queue was not looked at, and is the next thing to try.
+
+### 2,000 shards
+
+The same machines took 26.0 billion rows a side, and named exactly the 17,222 keys of 1,800 damaged shards.
+
+| Seconds, one run each | 19 shards | 2,000 shards |
+|---|---|---|
+| The first `verify` | 375 | 443 |
+| `verify` after the repair | 29 | 69 |
+| All certificates | 21 | 32 |
+| `check` of one shard | 10 | 9 |
+| Releasing all, with 761,408 and 792,224 files | 65 | 105 |
+| `audit` | 182 | 241 |
+| Its scratch, in GB | 68 | 88 |
+| `audit --reread 4%` | 59 | 78 |
+| Its share of the archive's bytes | 4.0% | 4.0% |
+
+**The work store held the audit.** It wrote 3.4 bytes a row, against 2.7 with 19 shards, and the leader's heap stayed under 400 MB in the first run. The archive had 0.8 million files, so the target's 200 million are 250 times as many, and remain extrapolated.
+A partial audit took a third of a whole one's time for a 25th of its bytes. The rest was not traced; it lists the archive, asks for expiry dates, inspects the manifests and compares every tally.
+
+The cluster was held for 51 minutes, and cost 226 core-hours.

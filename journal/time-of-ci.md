@@ -12,3 +12,5 @@
 | **Classes in alphabetical order** | Taken, so that a time measured on one machine holds on another. |
 
 The next run took 18 minutes 17 seconds for 6,233 tests. The tests began after under three minutes, and the simulation had ended after seven.
+
+With 6,748 tests it had grown to 26.6 minutes. Ten test JVMs instead of eight brought 6,962 tests to 22 minutes, and no test timed out. A fifth to a half of the cores were still idle, although other work ran beside it.

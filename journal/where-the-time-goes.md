@@ -188,6 +188,8 @@ It fetched 1.030 times the stored bytes, and made 384,000 rows a CPU second. Aft
 machines were idle. A second read fetches its index one piece after another, so one slow store sets its pace, and a copy or a hedge goes to the same store. Amazon may not behave so. The next things to try are to
 fetch several pieces at once, and the smaller index above. The searches for twins also began late, because one screen took so long that only its copy ended it, after 32 s.
 
+Both were then tried: see [the locator](locating-keys.md), and [the next run](spot-fleet-run.md#the-drill-down), whose drill-down took 27 s.
+
 ## The simulated load
 
 `scripts/control-plane-load --damaged 149 --checks 1` ran once on the same build, on an idle machine. The last verdict came after 240 s, against 238 s in 0.8.0. The 16 checks of keys raised the work store's requests from 2.0 to 2.4 million.
