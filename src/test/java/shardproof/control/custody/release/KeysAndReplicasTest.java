@@ -60,6 +60,7 @@ class KeysAndReplicasTest {
     private final Set<String> disabledKeys = ConcurrentHashMap.newKeySet();
     private final List<LoopbackS3.Request> requests = new CopyOnWriteArrayList<>();
     private volatile Answer rulesOfSource = NO_RULES;
+    private volatile @Nullable Answer lifecycle;
     private volatile boolean sourceRejectsKeys;
     private volatile @Nullable Answer failureOfSource;
 
@@ -152,6 +153,29 @@ class KeysAndReplicasTest {
         assertThat(requestsFor("HEAD", "rows/")).hasSizeBetween(1, 9);
         disabledKeys.add("rare");
         assertThat(requireNonNull(check(job)).reason()).contains(rewritten ? "owing" : "the key rare");
+    }
+
+    /** Every file expires on 2126-12-08, and one that a second rule covers a day sooner. */
+    @ParameterizedTest
+    @CsvSource({"2126-12-08, none, ", "2126-12-09, none, 2126-12-08", "2126-12-08, rows/1200, 1200"})
+    void onAmazonOnlyARuleThatActsBeforeKeptUntilCostsRequests(String keptUntil, String sooner, @Nullable String reason)
+            throws IOException {
+        onAmazon();
+        String rule =
+                "<Rule><Status>Enabled</Status><Filter><Prefix>%s</Prefix></Filter><Expiration><Days>%d</Days></Expiration></Rule>";
+        lifecycle = Answer.text(
+                200,
+                "<LifecycleConfiguration>" + rule.formatted("rows/", 36_500) + rule.formatted(sooner, 36_499)
+                        + "</LifecycleConfiguration>");
+        putMany("arc/rows/", "common");
+        Job job = verify("notes", "src/export/", "arc/rows/", ", keptUntil: " + keptUntil);
+
+        assertRefused(job, reason);
+        if (reason == null) {
+            requests.clear();
+            assertThat(certify(job)).isNull();
+            assertThat(requestsFor("HEAD", "rows/")).hasSizeLessThan(10);
+        }
     }
 
     /** UpdateObjectEncryption leaves the ETag and the time as they were. */
@@ -390,6 +414,10 @@ class KeysAndReplicasTest {
 
     private Answer answer(LoopbackS3.Request request) {
         requests.add(request);
+        Answer rules = lifecycle;
+        if (rules != null && request.query().containsKey("lifecycle")) {
+            return rules;
+        }
         if (sourceRejectsKeys && request.bucket().equals("src")) {
             return Answer.error(403, "InvalidAccessKeyId");
         }
