@@ -50,6 +50,9 @@ A first record that lacks half of the job's names may be a row, so its fields ar
 A tool wrote a sample in 72 forms that people save. Fifteen passed as equal, 21 changed a value or dropped rows and were MISMATCH, and 36 were refused. None was misread.
 Three of the 21 look harmless: another Unicode form, padded values, and quotes around NULL. Its runs led to two more causes in the reasons, for headers in another case and for unnamed fields.
 
+A second tester (a model) held the reader to a parser that takes a character at a time, on 48,465 random and damaged files, a tenth of them across the buffer's edge. They never differed, nor did PostgreSQL's `COPY FROM` on the 17,562 that both took.
+PostgreSQL refused 1,643 others, with the errors that it gives for blank lines and mixed line ends. Two deliberate faults at a block's and a buffer's edge had survived the reader's tests, so one now puts each edge before every byte.
+
 ## Speed
 
 The figures are CPU seconds of a cold process on 4 cores of a machine that was overloaded, as the median and range of three runs in turn. Both sides are gzipped, five shards are damaged,

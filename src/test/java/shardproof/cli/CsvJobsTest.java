@@ -1,5 +1,6 @@
 package shardproof.cli;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,12 +8,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.common.Json;
+import shardproof.common.KnownBug;
 import shardproof.format.csv.CsvFiles;
 import tools.jackson.databind.JsonNode;
 
@@ -308,6 +311,33 @@ class CsvJobsTest {
         site.run("audit", site.job()).expect(0);
         write("arc/a.csv.gz", "2,y,x\n11,x,y\n12,y,x\n");
         site.run("audit", later).expect(1);
+    }
+
+    @Test
+    @KnownBug("a list of erased rows goes by names, which two jobs can give to different fields")
+    void anErasureClosesAlthoughAnotherJobSwapsTheKeysName() throws IOException {
+        String bare = ", csv: {header: false}";
+        for (String folder : List.of("src", "twin", "arc")) {
+            write(folder + "/a.csv", "1,2\n2,1\n");
+        }
+        Files.delete(root.resolve("arc/a.csv.gz"));
+        site.describe("a: int", SOURCE + bare, ARCHIVE + bare, "");
+        Path twin = Files.writeString(root.resolve("twin.yaml"), """
+                name: twin
+                columns: {a: int, id: int}
+                key: [id]
+                source: {path: twin/, format: csv, rows: 2%1$s}
+                archive: {%2$s%1$s}
+                """.formatted(bare, ARCHIVE));
+        site.run("verify", site.job(), "--release", "--shards", 0);
+        site.run("verify", twin, "--release", "--shards", 0);
+        write("left.csv", "id\n1\n");
+        checkState(site.run("erase", site.job(), "--match", root.resolve("left.csv"), "--reason", "asked")
+                        .exitCode()
+                == 0);
+        write("arc/a.csv", "2,1\n");
+
+        assertThat(site.run("audit", "--all").out()).doesNotContain("rows left to erase: 1");
     }
 
     @Test
