@@ -34,5 +34,6 @@ The simulation has no erasures or bundles. The fast tests of `control`, which in
 
 - **A thread outlives its leader.** A future that never completes is simply collected, but a parked thread is not. So a leader that stops unwinds its procedures with an `Error` that no handler catches. Their `finally` blocks
   still run, and so may only tidy memory. `Erasing` therefore deletes its selection in a `catch` and after the `try`, and not in a `finally`.
+- **A thread outlives its caller, too.** Gates that were given up [kept theirs](bugs/given-up-gates-keep-threads.md) until the outage ended. Any request that a schedule may repeat must stop waiting once nobody waits for it.
 - **`await` inside a future's callback** would work if the future were already complete, and fail otherwise. It fails whenever the thread is not a procedure's, and the caller runs what follows a procedure, so most such mistakes show at once.
 - **The state can change at each `await`,** as it could between two links of a chain. The word now marks those places.
