@@ -84,10 +84,20 @@ The simulated load charges the new tasks. It ran once with ten shards of the tar
 | A search for twins waits for all screens. | It stays, since any page of the archive may hold a twin of any shard. |
 | The second listing waits for the last join. | It stays. It took 2 s after that join, and an earlier listing would leave a longer time in which a change goes unseen. |
 
+## A second tester
+
+A model tried to get a doubled key past the check, with the thresholds lowered so that shards of up to 200,000 rows were spilled, regrouped and located. It lost, cut, damaged and swapped locators and runs, delayed and failed reads, and filled the workers' disks.
+Every verdict and every list of offenders was exact. So were those of one shard of 140 million rows at the real thresholds, which took 958 MB on two cores.
+
+It found that [a top-up did not compare the check's sum](bugs/top-up-trusts-one-search-for-repeats.md), and three lesser faults: [endless patience](bugs/empty-shard-shields-hung-check.md), [needless copies](bugs/first-lookups-are-made-twice.md) and [a vague message](bugs/full-spill-disk-names-no-folder.md).
+
 ## What is left
 
 None of this has run on many machines. By calculation, the drill-down of 32 workers now reads 76 GB of indexes in place of 222.
 
 - **The archive's index is three quarters of that.** A filter that 1,000 keys are held against needs about 15 bits a row, and it has 18. A locator would need a pass over it that no step makes.
-- **A file of over 8 MB is read again one request after another.** In the large run such files hold 57% of the bad keys, which we put at 7 s a task. Fetching files of up to 32 MB whole might save 3 s, for 1.5% more input. It was not built.
+- **A file of over 8 MB is read again one request after another.** In the large run such files hold 57% of the bad keys, which we put at 7 s a task. Fetching files of up to 32 MB whole was tried, and not kept.
+  Each side had 12 files of 19 MB with one bad key each, on a mock of S3 with 30 ms a request and 80 MB/s a connection. Each way ran three times in turn, on four cores.
+  With one row group a file, the second reads fell from 1.6 s to 1.0 or 1.1, for 464 MB in place of 299. With ten, they rose from 0.5 s to 1.1 or 1.2, for 465 MB in place of 99.
+  A gain for both needs the reader to name the chosen row groups' bytes ahead. That was not built.
 - **A short job still leaves cores idle at its two ends,** in [a chain of steps](idle-time.md) that each need the one before. Nothing here shortens that chain.
