@@ -96,6 +96,9 @@ The bound's new step holds: 3.52 × 4 × 10^12 × 2^-128 is 2^-84.3.
 Three ways to lose a twin were outside the rule's sight, and are closed: [a restore](bugs/twins-of-a-lost-top-up-pass.md), [an edit of the setting](bugs/dropped-unique-setting-frees-twins.md),
 and [the script that deletes from S3](bugs/equal-object-written-again-is-deleted.md).
 
+`RandomTwinsTest` then played 50 sequences of 20 steps with three different rows: top-ups, twins, half-deleted sources, compactions, losses, erasures, acceptances and restores. No release or audit passed without a copy of each released row.
+It is a weak net. With the restore's fix taken out, one sequence of 20 failed, and none at all until the test also removed the account's checkpoints. It does not look for wrong refusals.
+
 ## What remains
 
 - Once a released row is deleted from a table, the other rows of its slice count as late. A slice's checksum cannot say which rows are old, and a record of each row would grow with the table.

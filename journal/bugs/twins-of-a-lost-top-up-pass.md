@@ -3,7 +3,7 @@
 **Found by** the builder of `unique: false`, and reproduced by a tester (both models). No release had it.
 
 **How it showed.** A shard was released, a bundle was saved, and a top-up was released and deleted. The ledger was then restored from that bundle. Late rows that equalled
-the top-up's were VERIFIED without copies of their own, so their release would have lost them.
+the top-up's were VERIFIED without copies of their own, so their release would have lost them. An account whose checkpoints had seen the top-up was stopped at the gate, but no other.
 
 **Cause.** Only unreleased shards got a blank. With a unique key that is enough: the same sequence passes there too, and rightly, since an equal row is the same row.
 
