@@ -81,7 +81,9 @@ class RandomTwinsTest {
     }
 
     private List<String> anyRows() {
-        return dice.ints(1 + dice.nextInt(2), 0, ROWS.size()).mapToObj(ROWS::get).toList();
+        return dice.ints(1 + dice.nextInt(2), 0, ROWS.size())
+                .mapToObj(ROWS::get)
+                .toList();
     }
 
     /** Equals of the archive's latest rows, which the digests could take for their copies. */
