@@ -87,6 +87,21 @@ All ran once, on four cores of a VM with a load of 40 to 70, which they shared w
 **The restart under load is not cured.** In the run with seed 1, killing all nodes gave 31.6 s without a status. One node listened after about 10 s, took 13 s more to load its log and hear its peers, and 4 s to catch up.
 So most of the time again goes before the first election, as [the earlier profile](cost-of-faults.md#the-restart-profiled-by-class) found. The 13 s were not profiled, and are the place to look next.
 
+### A tester's runs
+
+Each ran once, with a full build, on four cores of a VM with a load of 110 to 160, unless it says otherwise.
+
+| Run | Result |
+|---|---|
+| By the manual, before the fixes and at a lower load: one node of 0.8.0 grows to five, two of them at once, and the first three leave beside a job | The verdicts stayed. The removed nodes, back with old flags and two empty disks, took no part. |
+| By the manual, with the work store on MinIO: a revoked node is replaced, the store is stopped and wiped, the leader is paused in an addition, an old disk returns, and a recovery comes in mid-change | The verdicts and the key stayed. Both interrupted additions were undone, and could be repeated. |
+| `fleet grow-to-five`, with the cores to itself | **It joins after 21 s,** within its 30. |
+| The same beside two other clusters on those cores | It misses, with 45 s. The newcomers first heard a peer after about 25 s, and the second command took 8 s to arrive. Nothing was changed for this. |
+| `costs restart`, with the cores to itself | A status came after 7.1 and 7.7 s. |
+| `run --kinds 'change members *' --faults 6 --seed 3`, beside those two clusters | Our own time limit ended it in its last change. Its 3,481 replies held no wrong answer, but the checker reports 20 violations, of the clients and jobs that were cut short. Killing all nodes gave 26.5 s without a status, so **the 20 s are still missed on crowded cores.** |
+
+With the announcement left out on purpose, `MembersTest` still passed. It now has a test that fails without either half of it.
+
 ## What stays
 
 - A leader dies in the middle of a removal and returns, and its successor dies when only the leaver has its first entry. The leaver then has the best log and must not stand, so four nodes wait for that successor. This is by reasoning, and no test has met it.
