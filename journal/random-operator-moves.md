@@ -154,3 +154,28 @@ New seeds ran on two cores that also ran other tests, so they are few.
 | About 100 from 724,000 | The same | None |
 
 Seed 720011 (`TOP_UP 0 103, TOP_UP 0 98, MIGRATE 10 43, ERASE 0 11`) fails an audit after a migration into other units. Seed 720379 (`START 7 8, MIGRATE 5 64, ERASE 4 38, REWRITE 4 15, MIGRATE 10 24`) refuses a second migration after a renaming.
+
+## A second reader, and sequences built around withdrawals
+
+A tester (a model) read the four changes of the model above, and took none back.
+
+| Change | Judgement |
+|---|---|
+| A list for each table | It is more exact than one list for both. |
+| Closings are noted after a repeated request | Each closing is still checked against the archive. |
+| A redacted form that an open redaction asks for may pass | It allows only what that redaction makes of an owed row. The row's own values stay forbidden. |
+| A closing is expected only under the ledger's job file | It excuses an erasure that stays open, and no pass. It waived none of the 57 checks in 37 new seeds. The manual does not say that an audit under an edited job file closes nothing. |
+
+Those 37 seeds also tried whether a later run can end the alarm of a real loss. After each of 1,719 audits that failed on lost or erased rows, a clone verified twice, and the alarm stood.
+
+| Sequences | Build | Played | Failed |
+|---|---|---|---|
+| Seeds from 730,000 | `f9bde4d5` | 197 | 730018 fails an audit beside an unreleased top-up, after two migrations. |
+| Seeds from 730,200 | `4deea0a7` | 283 | 730479 refuses a redaction after a restore, as it does on the earlier build. Not traced |
+| Five erasures or top-ups, and then mostly withdrawals and restores | `f9bde4d5` | 314 | Three fail as 701310 does, and one refuses a withdrawal. |
+| The same | `4deea0a7` | 44 | One refuses a withdrawal. |
+| Three erasures of two jobs in one folder, and two withdrawals | Before [the fix](bugs/withdrawal-drops-nested-erasure.md) | 37 | Two lost an erasure. |
+| The same | `4deea0a7` | 42 | None |
+
+None passed a loss. The plain seeds found none of today's three passes of erased rows: one took the narrower sequences, and the other two took reading.
+Seeds 700696, 700791, 701310, 720011 and 720379 are still open, and 701310 is now a `@KnownBug` test.
