@@ -237,3 +237,11 @@ A second model read these, and planted two bugs.
 - **The load's limit is 36,000 again.** The excess came from [needless copies of two tasks](bugs/first-lookups-are-made-twice.md). The model's leads now have their real size, which the leader's patience depends on.
 - The removed case tested only a method that is gone. Nothing is lost with it.
 - `GatheredSliceTest` is as strict about joins. But no test noticed when a temporary file's checksum was ignored, and its source had one run, so it did not notice wrong numbers of runs either. `SpillFileTest` and a new case now do.
+
+## A misplaced row voids no list
+
+| Test | Change |
+|---|---|
+| `SimulationPromises` | A misplaced row no longer excuses a void. It may only add to the reason of a list with extra rows. |
+| `FencedEntriesTest`, `LedgerGuardsTest` | They name the command's new field. Entries without it must still void. |
+| `UnaidedRunTest`, as reviewed | Its job assumes `one-store`, so that its one worker may release for the test of audits. Its other tests pass no gate, and so are as strict. |

@@ -35,13 +35,50 @@ Each row is one run, and **every one in the table ended unaided with the right v
 | `client-offline` | Light | 63 | 1.03 | 0.6 |
 | `rolling-restart` | Light | 259 | 1.22 | 81.0 |
 
-In `rolling-restart` no starved node was back within the 25 s that the scenario waits, so it took down a majority. That explains the silence, and the run should be repeated on free cores.
+In `rolling-restart` no starved node was back within the 25 s that the scenario waits, so it took down a majority. That explains the silence, which was 3.1 s in the second round.
 
-**`scratch-loses-some` failed the checker.** It ended unaided after 78 s with the right verdicts and keys, but `status` showed shard 1 as VOID for about a second after it had shown its verdict.
-Four lost objects had put other shards into a second round, which found a source row of shard 1 in another shard's folder. The leader then voids that shard on purpose, and decides it again.
-No wrong verdict was shown, but a reported one was taken back although no file had changed. Neither the product nor the checker was changed.
+**`scratch-loses-some` failed the checker,** since a reported MISMATCH was [void for a second](bugs/misplaced-row-voids-a-list.md). That is mended, and the checker is unchanged.
 
-**Not run to its end since the port:** `half-killed`, `half-terminated`, `lives-20s-killed`, `lives-20s-long-scans-killed`, `lives-8s-killed`, `lives-8s-terminated`, `all-controls-killed`, `leader-mute`, `leader-deaf-to-workers`, `workers-deaf`, `worker-slow-network`, `worker-slow-cpu`, `worker-disk-full`, `worker-disk-slow`, `worker-flips-some-reads`, `leader-disk-slow`, `leader-disk-crawls`, `work-store-slow`, `s3-errors`, `rolling-upgrade`.
+### The second round
+
+Another model ran the rest on a full build with both of that round's fixes. Three or four clusters shared four cores with compilations and tests.
+The two `leader-disk` scenarios, `worker-disk-slow` and the last two with killed lives ran on cores that other work starved, so their seconds and silences say little. The `worker-disk` scenarios read 1.5 GB.
+
+| Scenario | Size | Seconds | Reads, over the input's size | Longest silence of `status`, s |
+|---|---|---|---|---|
+| `all-controls-killed` | Light | 84 | 1.02 | 19.2 |
+| `half-killed` | Light | 143 | 1.08 | 0.7 |
+| `half-terminated` | Light | 96 | 1.02 | 0.3 |
+| `leader-deaf-to-workers` | Light | 117 | 1.02 | 1.4 |
+| `leader-disk-crawls` | Light | 266 | 1.16 | 23.5 |
+| `leader-disk-slow` | Light | 239 | 1.02 | 23.0 |
+| `leader-mute` | Light | 112 | 1.05 | 5.4 |
+| `lives-20s-killed` | Light | 155 | 1.54 | 0.7 |
+| `lives-20s-long-scans-killed` | Light | 370 | 1.30 | 0.8 |
+| `lives-8s-terminated` | Light | 324 | 1.02 | 0.8 |
+| `rolling-restart` | Light | 79 | 1.06 | 3.1 |
+| `s3-errors` | Light | 59 | 1.02 | 0.5 |
+| `scratch-loses-some` | Light | 83 | 1.09 | 0.6 |
+| `work-store-slow` | Light | 188 | 1.02 | 1.0 |
+| `worker-disk-full` | Light | 275 | 1.50 | 0.7 |
+| `worker-disk-slow` | Light | 372 | 1.43 | 1.3 |
+| `worker-flips-some-reads` | Light | 63 | 1.03 | 0.5 |
+| `worker-slow-cpu` | Light | 84 | 1.09 | 0.5 |
+| `worker-slow-network` | Light | 97 | 1.10 | 0.6 |
+| `workers-deaf` | Light | 83 | 1.14 | 0.4 |
+
+Each of these ended unaided with the right verdicts and keys. Whether `scratch-loses-some` again lost the same objects was not checked, so the tests of that bug are the better evidence.
+
+A first `worker-disk-full` on the starved cores never met its fault: `verify` got no answer when it submitted the job, and exited with 3. It was stopped, and the row is that of a second run.
+`lives-8s-terminated` stood still for up to 62 s while a JVM needed 7 s or more to start.
+
+**`lives-8s-killed` had not ended after about 450 s, and was stopped.** It ran on the starved cores, and should be run on free ones.
+`rolling-upgrade` was not run, since such upgrades are not planned.
+
+### An outage of the leader's own reads
+
+With a table as the source and the work store down, `status` named the leader's wait. `certificate` and `erase` exited with 3 after 18 s, `cancel` took 2 s, and a later run ended 6 s after the store's return.
+With one of two archives down, `audit --all --timeout 60s` passed the other job, named the stalled one as NOT AUDITED, and exited with 3. Under `--state`, an endpoint at which nothing listens ended the run after 38 s, and after 27 s in 0.8.0, on crowded cores.
 
 ## Workers that live 8 s
 
@@ -70,7 +107,7 @@ Two real workers each got SIGTERM 7 s after every start, on 123 MB at 1.5 MB/s e
 | PostgreSQL as the source, on crowded cores | | **Still listing after 150 s** | |
 | The same with lives of 14 s, on freer cores | 9 | The right verdicts | 109 |
 
-The stall with lives of 7 s was not traced. A survey takes many short steps in turn, and these workers often needed half of a life to start.
+The stall with lives of 7 s had [nothing to do with the database](bugs/leaving-workers-pass-a-scan-round.md).
 The table lacked the two doubled source rows, which its primary key forbids, so its lists of keys were not compared with the generator's.
 
 A live Iceberg or Delta table was not tried.

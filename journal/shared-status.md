@@ -32,3 +32,8 @@ A read counts from when it was due. The runs were cut off before their end, so r
 
 **The goal is not met at these sizes, and the full size was not run again.** The five JVMs kept all four cores busy from the start, the readers' own among them, so these runs show only that the queue now drains.
 The first size was a wrong guess at what fits. `SharedAnswersTest` checks that no answer is older than its read.
+
+## A deposed leader
+
+A tester (a model) had 56 readers with two credentials ask a leader four different questions. It paused that leader, had the next one finish two runs, sent more reads to the paused one, and woke it. In two of four rounds the old leader stayed cut off from the others.
+It turned away all 13,479 reads that were sent after those runs, and none of the 4,948 earlier answers was for another question. Letting a read join an answer that has begun fails all three tests of `SharedAnswersTest`.
