@@ -72,7 +72,7 @@ Each of these ended unaided with the right verdicts and keys. Whether `scratch-l
 A first `worker-disk-full` on the starved cores never met its fault: `verify` got no answer when it submitted the job, and exited with 3. It was stopped, and the row is that of a second run.
 `lives-8s-terminated` stood still for up to 62 s while a JVM needed 7 s or more to start.
 
-**`lives-8s-killed` needed a human.** On the starved cores its `verify` too exited with 3 for want of an answer, although the leader answered `status` throughout. A second `verify` ended with the right verdicts and keys, after 396 s in all and 1.71 times the reads.
+**`lives-8s-killed` needed a human.** On the starved cores its `verify` too exited with 3 for want of an answer, before the job was submitted. A second `verify` ended with the right verdicts and keys, after 396 s in all and 1.71 times the reads.
 A starved client is the likely cause of both exits, but they were not traced, and the scenario should be run on free cores.
 `rolling-upgrade` was not run, since such upgrades are not planned.
 
