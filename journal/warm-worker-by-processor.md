@@ -70,3 +70,6 @@ No other method has over 1.5%. The largest known gain is still [BLAKE3](file-has
 
 A quiet machine timed `wide-time` (seed 73, 48 million rows, eight cores) on AMD family 25 without AVX-512, five times in turn. 0.8.0 took 169.5, 157.2, 130.3, 157.7 and 146.7 CPU s, and `8d4f4475` took 163.5, 148.2, 138.5, 156.7 and 161.4.
 The medians are 157.2 and 156.7, so there is no difference that this machine can show.
+
+`23bacce8` ran three times in turn with 0.8.0, on seed 74 and a machine without AVX-512 whose host was busy from the second pair on. 0.8.0 took 138.1, 208.0 and 217.1 CPU s, and the new build 145.2, 240.7 and 193.6.
+That shows no gain. The one quiet pair has the new build 5% slower, which a longer series must confirm or clear.

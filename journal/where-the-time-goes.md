@@ -195,3 +195,16 @@ Both were then tried: see [the locator](locating-keys.md), and [the next run](sp
 `scripts/control-plane-load --damaged 149 --checks 1` ran once on the same build, on an idle machine. The last verdict came after 240 s, against 238 s in 0.8.0. The 16 checks of keys raised the work store's requests from 2.0 to 2.4 million.
 `status` took 7 ms at the median and 6.9 s at the 99th percentile, against 3 ms and 2.5 s. In an earlier run that day, on a busy machine, every slow answer fell into the leader's first 45 s, and the 99th percentile of each later
 five seconds stayed under 65 ms. So the cost is a cold leader that cannot serve 500 reads a second. Requests for the same status that wait together could share one answer, which was not built.
+
+`23bacce8` ran it once on another quiet machine, with [shared answers](shared-status.md), the locator, and a gate that asks each archive file for its key.
+
+| | `3fb08816` | `23bacce8` |
+|---|---|---|
+| The last scan; the last clean verdict; the last verdict | 177; 239; 240 s | 177; 263; **289 s** |
+| Requests to the work store | 2.4 million | 2.8 million |
+| `check` of one shard | 17 s | **52 s** |
+| `status`: median; 99th percentile; worst | 7; 6,877; 7,168 ms | 17; **47**; 1,913 ms |
+| Busiest node, mean cores | 4.1 | 1.8 |
+
+The goal of 250 ms for `status` is met without a fail-over. The load now charges the gate's request for each archive file, which probably explains the `check`. **The later verdicts are a regression, and are not traced.**
+That build still ran its first lookups and its first join twice, and the locator trades bytes for requests, which this load limits by prefix.
