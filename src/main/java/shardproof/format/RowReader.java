@@ -125,15 +125,29 @@ public interface RowReader extends AutoCloseable {
     List<Column> columns();
 
     /** Reads the chosen row groups in order. A fault may come after some batches, which then count for nothing. */
-    Result read(FileContent file, ReadOptions options, PathValues path, RowGroups groups, BatchSink sink)
-            throws FileFault;
+    default Result read(FileContent file, ReadOptions options, PathValues path, RowGroups groups, BatchSink sink)
+            throws FileFault {
+        return read(file, options, path, groups, null, sink);
+    }
 
     /**
      * Hands over only the chosen rows of a file that has been read before, and checks nothing else. A column that the
      * choice does not need is touched only in a row group with a chosen row, and decompressed only in pages with one.
      */
-    Result readAgain(
+    default Result readAgain(
             FileContent file, ReadOptions options, PathValues path, RowGroups groups, RowChoice choice, BatchSink sink)
+            throws FileFault {
+        return read(file, options, path, groups, choice, sink);
+    }
+
+    /** What a format implements: a first read if there is no choice of rows, and otherwise {@link #readAgain}. */
+    Result read(
+            FileContent file,
+            ReadOptions options,
+            PathValues path,
+            RowGroups groups,
+            @Nullable RowChoice choice,
+            BatchSink sink)
             throws FileFault;
 
     /** Reads every row, one at a time, and returns how many there are. */

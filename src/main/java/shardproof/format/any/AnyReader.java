@@ -41,16 +41,15 @@ public final class AnyReader implements RowReader {
     }
 
     @Override
-    public Result read(FileContent file, ReadOptions options, PathValues path, RowGroups groups, BatchSink sink)
+    public Result read(
+            FileContent file,
+            ReadOptions options,
+            PathValues path,
+            RowGroups groups,
+            @Nullable RowChoice choice,
+            BatchSink sink)
             throws FileFault {
-        return readerOf(options.format()).read(file, options, path, groups, sink);
-    }
-
-    @Override
-    public Result readAgain(
-            FileContent file, ReadOptions options, PathValues path, RowGroups groups, RowChoice choice, BatchSink sink)
-            throws FileFault {
-        return readerOf(options.format()).readAgain(file, options, path, groups, choice, sink);
+        return readerOf(options.format()).read(file, options, path, groups, choice, sink);
     }
 
     @Override

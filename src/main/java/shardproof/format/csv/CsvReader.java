@@ -90,24 +90,12 @@ public final class CsvReader implements RowReader {
     }
 
     @Override
-    public Result read(FileContent file, ReadOptions options, PathValues path, RowGroups groups, BatchSink sink)
-            throws FileFault {
-        return read(file, options, path, groups, null, sink);
-    }
-
-    @Override
-    public Result readAgain(
-            FileContent file, ReadOptions options, PathValues path, RowGroups groups, RowChoice choice, BatchSink sink)
-            throws FileFault {
-        return read(file, options, path, groups, choice, sink);
-    }
-
-    @Override
     public void close() {
         // Each read has let go of all that it took.
     }
 
-    private Result read(
+    @Override
+    public Result read(
             FileContent file,
             ReadOptions options,
             PathValues path,

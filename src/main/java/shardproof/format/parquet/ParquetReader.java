@@ -98,19 +98,7 @@ public final class ParquetReader implements RowReader {
     }
 
     @Override
-    public Result read(FileContent file, ReadOptions options, PathValues path, RowGroups chosen, BatchSink sink)
-            throws FileFault {
-        return read(file, options, path, chosen, null, sink);
-    }
-
-    @Override
-    public Result readAgain(
-            FileContent file, ReadOptions options, PathValues path, RowGroups chosen, RowChoice choice, BatchSink sink)
-            throws FileFault {
-        return read(file, options, path, chosen, choice, sink);
-    }
-
-    private Result read(
+    public Result read(
             FileContent file,
             ReadOptions options,
             PathValues path,
