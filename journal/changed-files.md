@@ -1,6 +1,6 @@
 # Compiling only what has changed
 
-Session 1 of the round after 0.8.0.
+Written for 0.9.0.
 
 **Problem.** After a one-line edit, one test took 106 s on eight busy cores, and 116 s of CPU. Maven's compiler plugin takes any change
 for a reason to compile all 1,968 files. The goal was 15 s.

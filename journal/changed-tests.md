@@ -139,7 +139,7 @@ One entry between the copy and the comparison made that impossible for good. The
 
 ## The simulation's rule on extra keys beside a changed released source
 
-Session 1 of the round after 0.8.0. Other changes shifted the seeds, and seed 3871 of 4,000 then failed. A released shard's source had lost
+After 0.8.0, other changes shifted the seeds, and seed 3871 of 4,000 then failed. A released shard's source had lost
 an empty file, and another file had been put back with the same rows. The archive had one late row. The product said MISMATCH, listed that row
 as `extra`, and said to keep it. The model demanded a refusal for any `extra` key once a released file's bytes were gone.
 
@@ -153,7 +153,7 @@ The second model also read the changes to `LedgerGuardsTest`, which still names 
 
 ## Tests that changed with the one list of advice, read by a second model
 
-Session 1. `StatusPageTest` and `StatusPageOnClusterTest` match the service's sentences in place of the page's, for the same shards. The page no longer counts the misplaced rows without a copy, and the test still requires exactly one marked key.
+Written for 0.9.0. `StatusPageTest` and `StatusPageOnClusterTest` match the service's sentences in place of the page's, for the same shards. The page no longer counts the misplaced rows without a copy, and the test still requires exactly one marked key.
 `StoredClusterTest` leaves out only the new field, which the kept answer cannot have. `BundledSlicesTest` asserts more than it did as a known bug.
 
 `DamagedBundleTest` had become weaker, since it damaged every sealed object at once. It now also flips one bit in the ZIP file for each of them in turn, which is how the bug was first shown.
@@ -163,7 +163,7 @@ Five tests of the advice, the banner and `explain` had never been seen to fail. 
 
 ## Tests that changed with erased lists, read by a second model
 
-Session 1. The reader had written none of them.
+Written for 0.9.0. The reader had written none of them.
 
 | Test | Finding |
 |---|---|
@@ -187,7 +187,7 @@ the accepted rows and the exported ones, each once, which is a top-up. The model
 
 ## Tests that changed with the recorded keys and with audits of retired shards
 
-Session 1. The findings come from reading, by a second model. No bug was planted for them.
+Written for 0.9.0. The findings come from reading, by a second model. No bug was planted for them.
 
 | Change | Finding |
 |---|---|
@@ -202,7 +202,7 @@ It is now a known bug with a test, `KeysAndReplicasTest.onAmazonOneFileThatIsEnc
 
 ## Four more changes, read by a model that did not write them
 
-Session 1.
+Written for 0.9.0.
 
 | Change | Finding |
 |---|---|

@@ -1,6 +1,6 @@
 # Clients keep checkpoints of the ledger
 
-Session 1
+Written for 0.9.0.
 
 ## The problem
 
@@ -52,7 +52,7 @@ A restore adds no link of its own. Otherwise the client would at once be ahead o
 
 ## Other places, and lost voids
 
-Session 2 closed [two holes](bugs/checkpoints-guard-one-place.md) that the first design had left.
+Later work on 0.9.0 closed [two holes](bugs/checkpoints-guard-one-place.md) that the first design had left.
 
 **A checkpoint makes two claims, and only one belongs to a place.** "This ledger had come so far" is about one folder or cluster, since a copy may grow without harm. "This job owes these rows" is true wherever the job is.
 

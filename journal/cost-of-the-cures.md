@@ -1,6 +1,6 @@
 # What the five cures cost
 
-Session 1 of the round after 0.8.0. No speed work was done, since wrong answers came first. The main job gained a sum of key
+Written for 0.9.0. No speed work was done, since wrong answers came first. The main job gained a sum of key
 fingerprints, a second search for repeats, a second test of the range, and each file's encryption key in its manifest line.
 
 `taskset -c 0-7 scripts/benchmark --seed 71 --scale 0.5 --repeats 1 --contenders shardproof counters wide-time` ran on `84a5cb1f` (0.8.0) and `d3ce1f33` in turn,

@@ -1,6 +1,6 @@
-Session 1
-
 # The gate counts listers
+
+Written for 0.9.0.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # The guarded deletion takes only the very files that were released
 
-Session 1
+Written for 0.9.0.
 
 ## The problem
 

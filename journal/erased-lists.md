@@ -1,6 +1,6 @@
-Session 1
-
 # An erasure is a list of rows
+
+Written for 0.9.0.
 
 **Problem.** In 0.8.0 an erasure was a selector: values in scratch, applied to whatever the archive held later, and deleted when the erasure closed. Testers showed four
 wrong answers that all follow from that.

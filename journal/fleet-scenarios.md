@@ -41,7 +41,7 @@ In `rolling-restart` no starved node was back within the 25 s that the scenario 
 
 ### The second round
 
-Another model ran the rest on a full build with both of that round's fixes. Three or four clusters shared four cores with compilations and tests.
+Another model ran the rest on a full build with both of those fixes. Three or four clusters shared four cores with compilations and tests.
 The two `leader-disk` scenarios, `worker-disk-slow` and the last two with killed lives ran on cores that other work starved, so their seconds and silences say little. The `worker-disk` scenarios read 1.5 GB.
 
 | Scenario | Size | Seconds | Reads, over the input's size | Longest silence of `status`, s |

@@ -1,6 +1,6 @@
 # Hedged requests, and a record of each store's waits
 
-Session 2. Nothing here ran on Amazon.
+Written for 0.9.0. Nothing here ran on Amazon.
 
 **Problem.** A request that fell silent was waited out for 15 s. In a fleet of six workers whose imitated store gave 1% of all requests each a 500, a reset and a body that stops, a job took 1.65 times as long.
 And a work store that took 2 s for each request tripled a job without a word in `status`.

@@ -1,6 +1,6 @@
 # Encryption keys and replication
 
-Session 1. Two things can take an archive away while every listing, ETag and lifecycle rule stays the same. A tester (a model) showed both on a mock
+Written for 0.9.0. Two things can take an archive away while every listing, ETag and lifecycle rule stays the same. A tester (a model) showed both on a mock
 of S3, as `replica_is_released` and `kms_key_gone_before_release`. Nothing here ran on Amazon.
 On two real MinIO servers, the gate refused under replicated delete markers, replicated deletions of versions, a removed key and a replaced one, and passed once each was undone.
 
@@ -60,7 +60,7 @@ The design also wanted a warning if the source shares the archive's key. That is
 
 The limit below was [removed later](bugs/large-gate-trusts-recorded-keys.md).
 
-Session 2. Amazon's reference for `UpdateObjectEncryption` says that it moves no data, and keeps the storage class, the dates, the ETag and the checksum. A listing has no field for encryption.
+This was added later in the work on 0.9.0. Amazon's reference for `UpdateObjectEncryption` says that it moves no data, and keeps the storage class, the dates, the ETag and the checksum. A listing has no field for encryption.
 So nothing but a HEAD or GET of the file shows a new key. An S3 Inventory is a day old, and CloudTrail's data events are off by default, so neither can vouch for a file.
 
 The figures are computed from Amazon's 5,500 requests a second for one prefix and $0.40 for a million HEADs. Nothing ran on Amazon.

@@ -1,6 +1,6 @@
 # A bad worker is named, and sound data is not blamed
 
-Session 1
+Written for 0.9.0.
 
 ## The problem
 

@@ -91,7 +91,7 @@ Clones take about three fifths.
 
 ## After erasures became lists
 
-Session 1 of the round after 0.8.0. Seeds 700,000 to 701,999 ran on `075ea73b`, before the last fixes of erasures. Six of the 2,000 failed, all as
+Early in the work on 0.9.0, seeds 700,000 to 701,999 ran on `075ea73b`, before the last fixes of erasures. Six of the 2,000 failed, all as
 "a sound shard passes its audit", and none by passing a loss. They are not traced, and not compared with 0.8.0. These steps repeat them with `#replay`:
 
 | Seed | Steps |
@@ -111,7 +111,7 @@ Five hundred seeds took two minutes on a shared machine of 32 cores, so 20,000 n
 
 ## After the guesses were deleted
 
-Session 2. Seeds 710,000 to 711,499 ran on the code of [rows without a list](rows-without-a-list.md), in 30 minutes on four cores that also ran other tests. The operator retires each acceptance that asks for it.
+Later in that work, seeds 710,000 to 711,499 ran on the code of [rows without a list](rows-without-a-list.md), in 30 minutes on four cores that also ran other tests. The operator retires each acceptance that asks for it.
 None passed a loss or an erased row. Seven failed, and each fails in the same way without that change.
 
 | Seed | Steps | By reading |
@@ -126,7 +126,7 @@ None passed a loss or an erased row. Seven failed, and each fails in the same wa
 
 ## The failures, traced
 
-Session 3. We traced the 14 seeds of the two sections above, with the ledger's records printed after each step.
+Still before 0.9.0, we traced the 14 seeds of the two sections above, with the ledger's records printed after each step.
 
 | Seeds | Cause | Outcome |
 |---|---|---|

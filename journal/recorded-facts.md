@@ -1,6 +1,6 @@
 # A permission rests on recorded facts
 
-Session 1
+Written for 0.9.0.
 
 Four wrong answers of 0.8.0 had one cause. The code inferred something from the present state, and an unusual order of events gave the same
 state without the fact. Now each fact is stored when it is known, and an absent one permits nothing. The fifth of the kind has

@@ -2,7 +2,7 @@
 
 **Problem.** Whoever changes the code and its fault test together can loosen the test without noticing. So a model that wrote
 none of the product read each change since 0.3.0 (`git diff 22c1161`), with one question: is it as strict as before? The
-findings come from reading (model-reviewed). [Earlier rounds](changed-tests.md) did the same.
+findings come from reading (model-reviewed). [Earlier reviews](changed-tests.md) did the same.
 
 | Test | Change | Finding |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A report claims only what it compared
 
-Session 1
+Written for 0.9.0.
 
 ## The problem
 

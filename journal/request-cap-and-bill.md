@@ -1,6 +1,6 @@
 # A cap on requests, and the real bill
 
-Session 2. Nothing here ran on Amazon.
+Written for 0.9.0. Nothing here ran on Amazon.
 
 **Problem.** The full job makes 57,000 requests a second. Without a Bucket Key each one also calls KMS, whose quota the whole account shares. Workers slow down once they are throttled,
 but production is throttled in the same moment. And `plan` showed bytes and files, though KMS, second downloads and tiers can cost twenty times as much as the machines.

@@ -1,6 +1,6 @@
-Session 2
-
 # Rows without a list
+
+Written for 0.9.0.
 
 **Problem.** [A list](erased-lists.md) recognises an erased row for good. But `erase --gone` comes after its rows have gone, and an erasure of 0.8.0 kept none. A top-up made such rows owed again, in silence.
 Three guesses stood in the way. `wereErased` knew a top-up of exactly the erased rows, `ReturnedRows` an archive with all of them, and `ErasedKeys` asked key indexes, which a release or a wipe drops.

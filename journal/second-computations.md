@@ -1,6 +1,6 @@
 # Top-ups, skipped files, audits and erasures no longer rest on one computation
 
-Session 1. Found by a tester (a model).
+Written for 0.9.0. Found by a tester (a model).
 
 ## The problem
 

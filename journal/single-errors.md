@@ -1,6 +1,6 @@
 # No single error in a worker gives a pass
 
-Session 1
+Written for 0.9.0.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Three reports from a record under faults
 
-Session 1.
+Written for 0.9.0.
 
 ## The problem, and how it was traced
 

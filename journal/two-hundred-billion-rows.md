@@ -30,7 +30,7 @@ The work store had to be real: 1.86 TB on machines of 24 GB, hence 120 of them. 
 | `33590c2` | 264 million | 4 | 53 | 1.018 | 10.1 | Exact |
 | **`33590c2`, with all faults** | **199.7 billion** | **96** | **1,306** | **1.031** | **9.30** | **Exact: 140,350 keys** |
 
-The rehearsals had 192 bytes a row. The full run was made once, since it cost 500 core-hours, and it is not of the round's last commit: later commits
+The rehearsals had 192 bytes a row. The full run was made once, since it cost 500 core-hours, and it is not of that version's last commit: later commits
 changed rules for released shards, tuned decoders, and fixed what it showed.
 
 | Goal | Result | Met |

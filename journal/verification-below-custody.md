@@ -1,6 +1,6 @@
 # Verification below custody
 
-Session 1 of the round after 0.8.0.
+Written for 0.9.0.
 
 **Problem.** A review found that custody, the code that protects rows after their source is deleted, was 12,100 of `control`'s 29,000
 lines, and that ten of the 17 classes of `control.verify` imported it. A newcomer could not follow a job to its certificates without

@@ -1,6 +1,6 @@
 # What a warm worker gains depends on its processor
 
-**Problem.** [The lanes](inflate-in-lanes.md) saved 7% of a warm job on Zen 5. But 32 workers on Zen 4 verified 372,000 rows a CPU second, against 370,000 without that round's work.
+**Problem.** [The lanes](inflate-in-lanes.md) saved 7% of a warm job on Zen 5. But 32 workers on Zen 4 verified 372,000 rows a CPU second, against 370,000 without the lanes and the other changes made with them.
 Either the lanes gain nothing there, or something else had become dearer, such as [the sums by tenant](catalog.md).
 
 **The goal of 1.2 times the rows is missed. A warm worker makes about 1.08 times as many on Zen 5, 1.06 on Zen 3, and 1.00 on Zen 4.** We found no regression, and no change that was worth keeping.

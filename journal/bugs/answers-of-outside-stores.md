@@ -1,6 +1,6 @@
 # Three answers of stores that were misread
 
-Session 1. **Found by** a tester (a model), on a mock. None gave a wrong pass.
+**Found by** a tester (a model), on a mock. None gave a wrong pass. This was during the work on 0.9.0.
 
 **`service_unavailable_fails_a_file`.** Amazon also asks for a lower rate with 503 `ServiceUnavailable`, but that failed a file after 18 s. Counting the code as throttling was the first idea.
 A store that is down gives it too, though, and would then be reported as throttling. So the circuit breaker's probe decides, on every store: while the bucket answers, the request is waited out.

@@ -1,6 +1,6 @@
 # A busy second worker made a sound gate exit with 3
 
-Session 1. **Found by** a tester (a model), after a hint from the author of [the second look](../counting-listers.md).
+**Found by** a tester (a model), after a hint from the author of [the second look](../counting-listers.md). This was during the work on 0.9.0.
 
 **How it showed.** All slots of the second worker held another job's tasks for over 20 s. A second look that could not be squeezed in, such as a read of another job's home, then failed as if that worker hung.
 

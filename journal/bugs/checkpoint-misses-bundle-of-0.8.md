@@ -1,6 +1,6 @@
 # A checkpoint did not recognise a job that an older bundle had restored
 
-Session 1. **Found by** a tester (a model).
+**Found by** a tester (a model). This was during the work on 0.9.0.
 
 **How it showed.** 0.8.0 released a shard and wrote a bundle. After the upgrade, the same account released a top-up. The state and the top-up's archive file were lost, the old bundle was restored, and `audit` exited with 0.
 

@@ -1,6 +1,6 @@
 # Checkpoints miss a ledger at another place, and a lost void after further writes
 
-Session 1. **Found by** a tester (a model).
+**Found by** a tester (a model). This was during the work on 0.9.0.
 
 **Another place.** An account released a top-up, and then lost its state and the top-up's archive file. It opened the backup under another path, or restored an outdated bundle there, and `audit` exited with 0. At the old path it exited with 3.
 Checkpoints were filed by path or by cluster, so that a drill on a copy could not stop the original.

@@ -1,6 +1,6 @@
 # A commit between a gate's listings left a part of a table to one worker
 
-Session 1. **Found by** a tester (a model), after a hint from the author of [the second look](../counting-listers.md).
+**Found by** a tester (a model), after a hint from the author of [the second look](../counting-listers.md). This was during the work on 0.9.0.
 
 **How it showed.** After a commit between the two listings, only one worker planned the new state's parts, and the release passed. Had that worker been on a copy, a metadata file that the real store lacks would have gone unnoticed.
 

@@ -1,6 +1,6 @@
 # Two Delta tables passed that delta-rs cannot open
 
-Session 1. **Found by** a tester (a model), as `delta_passes_though_deltars_fails`.
+**Found by** a tester (a model), as `delta_passes_though_deltars_fails`. This was during the work on 0.9.0.
 
 **A bound.** Refusing every value outside the years 1 to 9999 would have refused sound tables. These trials of `to_pyarrow_table` in delta-rs 1.5 set the rule of `FAR_BOUND`:
 

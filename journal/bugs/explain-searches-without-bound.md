@@ -1,6 +1,6 @@
 # `explain` would read a shard of any size on the client
 
-**Found by** its author, and mended by a tester (a model), in Session 1. No release has this search.
+**Found by** its author, and mended by a tester (a model), after 0.8.0. No release has this search.
 
 **What happened.** For a key past the cap, `explain` read each file of the shard whole, one after the other. A shard of 13 billion rows would have taken hours or days.
 It also gave a key that lay only in the archive no word of caution, although a listed `extra` key gets one.

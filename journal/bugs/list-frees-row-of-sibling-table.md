@@ -1,6 +1,6 @@
 # An erasure's list freed a late row of a sibling table
 
-Session 1. Found by a tester (a model), before any release had lists.
+**Found by** a tester (a model), before any release had lists. This was during the work on 0.9.0.
 
 **What happened.** `erase --jobs a,b` named two tables with the same key columns. A row then arrived in `b` whose key and tenant equalled those of a listed row of `a`. It was released, and then lost, and the audit passed.
 Once the erasure had closed, the same sound top-up was refused as an erased row. Tables with counters for keys share nearly all of them.

@@ -1,6 +1,6 @@
 # One worker's view hid the replication of deletions
 
-Session 1. **Found by** a tester (a model).
+**Found by** a tester (a model). This was during the work on 0.9.0.
 
 **How it showed.** One of two workers reached a copy of the source's bucket, which had the files but no replication rule. `check` passed whenever that worker was asked, although deleting the source would have emptied an archive.
 

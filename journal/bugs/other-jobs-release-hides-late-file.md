@@ -1,6 +1,6 @@
 # Another job's release hid the loss of a later file
 
-Session 1. **Found by** a tester (a model), in [the rule that lets another job's release account for a source](../three-reports-from-a-record.md#a-second-jobs-audit). No version had the bug.
+**Found by** a tester (a model), in [the rule that lets another job's release account for a source](../three-reports-from-a-record.md#a-second-jobs-audit). No version had the bug. This was during the work on 0.9.0.
 
 **How it showed.** One job released a shard. A late file came, and a second job on the same files listed it, but did not verify it. Then the whole source went, as it would under
 a later release that a rollback has lost. The second job's audit passed, while 0.8.0 had called the shard `unaccounted`.

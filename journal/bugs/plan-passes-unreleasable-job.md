@@ -1,6 +1,6 @@
 # `plan` passed a job that no release could pass
 
-Session 1. **Found by** a tester (a model), as `plan_passes_unreleasable_job`.
+**Found by** a tester (a model), as `plan_passes_unreleasable_job`. This was during the work on 0.9.0.
 
 **How it showed.** The table beside an export lacked a key column. `plan` saw that, wrote a note and exited with 0.
 

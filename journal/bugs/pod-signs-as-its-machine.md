@@ -1,6 +1,6 @@
 # A pod signed as its machine
 
-Session 1. **Found by** a tester (a model), as `pod_keeps_another_identity`.
+**Found by** a tester (a model), as `pod_keeps_another_identity`. This was during the work on 0.9.0.
 
 A pod's role went through the SDK's default chain, which skips a provider that fails and remembers the next that works. After three throttled STS calls, the process had
 the machine's role for good, since `AccessDenied` renews nothing. A profile's helper had been taken out of the chain for this reason, but no other source.

@@ -1,6 +1,6 @@
 # Counting again refused each finished shard
 
-Session 1. **Found by** a tester (a model), as `recount_refuses_finished_shard`.
+**Found by** a tester (a model), as `recount_refuses_finished_shard`. This was during the work on 0.9.0.
 
 **How it showed.** Two shards were released and deleted, and one got a late row. The new counts were 1 and 0, and the second shard was refused as `released-terms-differ`.
 

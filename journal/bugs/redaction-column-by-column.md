@@ -1,6 +1,6 @@
 # A redaction of two columns could not be carried out column by column
 
-Session 1. Found by a tester (a model), before any release had lists. 0.8.0 was right.
+**Found by** a tester (a model), before any release had lists. 0.8.0 was right. This was during the work on 0.9.0.
 
 **What happened.** After `erase --set title --set body`, one statement cleared `body`. The audit failed, although each column held its old or its new value. If nothing owed the rows, the erasure closed instead, with every `title` still there.
 

@@ -1,6 +1,6 @@
 # Restoring the latest bundle did not end the refusal that asked for it
 
-Session 1. **Found by** a tester (a model).
+**Found by** a tester (a model). This was during the work on 0.9.0.
 
 **How it showed.** A ledger lost a release, and another account released other rows of that shard. The first account was told to restore the latest bundle. That restore exited with 2 for the conflict, and every gate and audit went on asking for it.
 

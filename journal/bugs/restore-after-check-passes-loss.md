@@ -3,7 +3,7 @@
 **Found by** the fifth tester of the deletion gate (a model).
 
 **How it showed.** In a new state, sources passed `check` and were deleted, and only then was the lost state's bundle restored. If a shard then lost the rows beyond its
-release, `verify` and `audit` exited with 0. Another shard, whose archive was whole, was said to lack its certified rows. This round's comparison with certified digests caused the latter.
+release, `verify` and `audit` exited with 0. Another shard, whose archive was whole, was said to lack its certified rows. The newly added comparison with certified digests caused the latter.
 
 **Cause.** The restored job kept the permits. They knew of no release, and their digests were made under the replaced job's hash key.
 

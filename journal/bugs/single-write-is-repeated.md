@@ -1,6 +1,6 @@
 # A write that may be sent only once was repeated after a 503
 
-Session 1. **Found by** a tester (a model), in the change that waits out `ServiceUnavailable`. No version had the bug.
+**Found by** a tester (a model), in the change that waits out `ServiceUnavailable`. No version had the bug. This was during the work on 0.9.0.
 
 **How it showed.** A mock answered the first PUT of `writeOnce` with 503 `ServiceUnavailable`. The client sent it again, and returned. Its callers rely on no request being
 under way after that: a control node's mark, a worker's finding, and the deletion of evidence. A first request that landed late could have undone a later write.

@@ -7,6 +7,6 @@ replaces the archive. That job lists the deleted row as `extra`. It says to keep
 
 **Cause.** Not traced. It looks like [a rewritten and damaged copy](k5-rewritten-copy-lists-released-keys.md), of the released source this time, in which no file and no digest is recognised.
 
-**Fix.** Open, and not attempted, since it was found too late. The same steps fail on the build before the last round of fixes.
+**Fix.** Open, and not attempted, since it was found too late. The same steps fail on the build before the latest fixes.
 
 **Test.** `RandomOperatorTest.aRewrittenSourceOfAReleaseIsNotExtra`, which is expected to fail.

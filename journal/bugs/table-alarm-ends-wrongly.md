@@ -1,6 +1,6 @@
 # A table's alarm ended on another table's pass, or never
 
-**Found by** a tester (a model), in Session 1. No release has this alarm.
+**Found by** a tester (a model), after 0.8.0. No release has this alarm.
 
 **What happened.** A check found that a table differed from its export, and raised the alarm. Four orders of events then went wrong.
 

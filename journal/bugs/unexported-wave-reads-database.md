@@ -1,6 +1,6 @@
 # A wave that was not exported yet was read from its database
 
-Session 1. **Found by** a tester (a model), as `unexported_wave_reads_database` and `next_wave_forbids_repair`.
+**Found by** a tester (a model), as `unexported_wave_reads_database` and `next_wave_forbids_repair`. This was during the work on 0.9.0.
 
 **How it showed.** A job named its database, and only its first wave had a `path`. `verify` read the other shards' production tables three times each,
 where the manual promised a refusal. With `--shards 0` it read none, but told the operator to keep a harmless duplicate, since the job seemed to have a table as a source.

@@ -1,6 +1,6 @@
 # The upgrade listed an erasure's rows while they were unmounted
 
-Session 1. Found by a tester (a model), before any release had lists.
+**Found by** a tester (a model), before any release had lists. This was during the work on 0.9.0.
 
 **What happened.** The first audit after the upgrade failed, because a part of the archive was missing. It still gave the open erasure of 0.8.0 its list, which was empty, and deleted the selection.
 With the files back, audits said that no row was left to erase, and failed once the erasure was half done.

@@ -1,6 +1,6 @@
 # Without AVX, the trial of the vector test of UTF-8 took ten CPU seconds
 
-Session 2. **Found by** a model that timed each kernel's trial under `-XX:UseAVX=0`, which stands for a virtual machine whose processor model hides AVX.
+**Found by** a model that timed each kernel's trial under `-XX:UseAVX=0`, which stands for a virtual machine whose processor model hides AVX. This was during the work on 0.9.0.
 
 The kernel accepts vectors of 128 bits, but the JVM compiles a saturating subtraction only with AVX. So the kernel was emulated and never won, and its trial ran to the limit:
 10.5 CPU seconds in each process that had tested 512 MB of text that is not ASCII. Only speed suffered.
