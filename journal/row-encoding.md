@@ -35,3 +35,37 @@ In the first profile of narrow source files, the general timestamp parser took 1
 through a table, 4%. A short way for the one form that exports use (`UtcText`, eight characters at a time) brought the
 first to about 4.5%. It may only decline, never refuse, and a test compares it with the general parser on 100,000 sound and
 damaged texts. Reading UUIDs eight digits at a time showed no gain in the profile: about 5% afterwards, of a smaller total.
+
+## Test vectors
+
+These belong to [version 1 of the encoding](../docs/encoding.md), which never changes. `EncodingTest` asserts each of them.
+
+| Type | Value | Encoding |
+|---|---|---|
+| bool | `true` | `01 00000001 01` |
+| int | `7` | `02 00000008 0000000000000007` |
+| int | `-1` | `02 00000008 ffffffffffffffff` |
+| int | `18446744073709551615` | `02 00000009 00ffffffffffffffff` |
+| decimal | `-12.50` | `03 0000000c 00000001ffffffffffffff83` |
+| decimal | `1200` | `03 0000000c fffffffe000000000000000c` |
+| decimal | `0.00` | `03 0000000c 000000000000000000000000` |
+| decimal | `NaN` | `03 00000001 00` |
+| float | `-0.0` | `04 00000008 8000000000000000` |
+| float | `NaN` | `04 00000008 7ff8000000000000` |
+| string | `é` | `05 00000002 c3a9` |
+| string |  | `05 00000000` |
+| bytes | `00ff` | `06 00000002 00ff` |
+| uuid | `0b6e7c1a-52f3-4d08-9a41-ffe0c3b2a197` | `07 00000010 0b6e7c1a52f34d089a41ffe0c3b2a197` |
+| date | `1969-12-31` | `08 00000008 ffffffffffffffff` |
+| date | `-infinity` | `08 00000001 ff` |
+| timestamp | `2027-01-05 15:00:00.000000001+01` | `09 0000000c 000000006b3cf76000000001` |
+| timestamp | `0001-01-01T00:00:00Z` | `09 0000000c fffffff1886e090000000000` |
+| json | `{}` | `0a 00000002 7b7d` |
+| time | `00:00:01.5` | `0b 00000008 0000000059682f00` |
+| jsonb | `{"b": null, "a": [true]}` | `0c 00000021 0e0000001c 050000000161 0d00000006 010000000101 050000000162 0000000000` |
+| interval | `P1Y-2DT-0.5S` | `10 0000001c 000000000000000c fffffffffffffffe ffffffffffffffff 1dcd6500` |
+| jsonb | `null` | `0c 00000005 0000000000` |
+| `list<string>` | `{a,NULL}` | `0d 0000000b 050000000161 0000000000` |
+| `list<int>` | `{}` | `0d 00000000` |
+| `map<string, bool>` | `b: true, a: NULL` | `0e 00000017 050000000161 0000000000 050000000162 010000000101` |
+| `struct<x: bool, y: string>` | `NULL, a` | `0f 0000000b 0000000000 050000000161` |

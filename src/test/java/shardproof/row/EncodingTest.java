@@ -64,7 +64,7 @@ class EncodingTest {
 
     @Test
     void thePublishedVectorsHold() throws IOException {
-        List<String> lines = Files.readAllLines(Path.of("docs/encoding.md")).stream()
+        List<String> lines = Files.readAllLines(Path.of("journal/row-encoding.md")).stream()
                 .dropWhile(line -> !line.equals("| Type | Value | Encoding |"))
                 .skip(2)
                 .takeWhile(line -> line.startsWith("|"))
