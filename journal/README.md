@@ -288,6 +288,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [A manual by task](a-manual-by-task.md)
 - [Room in the manual for new features](room-for-new-features.md)
 - [A newcomer's trial, and the manual's last reading](a-newcomers-trial.md)
+- [Plain words in the manual](plain-words.md)
 - [The formats of manifests and bundles](evidence-formats.md)
 - [Shortening the manual](shortening-the-manual.md) is **replaced** by [a-manual-by-task.md](a-manual-by-task.md).
 - [What became of the manual's false statements](false-statements.md)

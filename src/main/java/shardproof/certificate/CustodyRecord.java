@@ -1,7 +1,7 @@
 package shardproof.certificate;
 
 /**
- * That a deployment has exported a job's obligations, heirs and acts.
+ * That a deployment has exported a job's obligations, successor digests and acts.
  *
  * @param id a commitment to them, which says nothing of their digests to whoever lacks the job's hash key
  * @param at in ISO 8601

@@ -177,7 +177,7 @@ final class AuditCommand extends Subcommand {
                 service, new Request.Audit(file.job(), file.map(), chosen(file), false, Map.of(), first, reread));
     }
 
-    /** Returns no exit code if the job has turned out to owe nothing, as when the audit's run has verified its blanks. */
+    /** Returns no exit code if the job has turned out to owe nothing, as when the audit's run has verified its placeholder obligations. */
     private OptionalInt conclude(Connection service, AuditRun.Started started, @Nullable EvidenceFolder records)
             throws IOException, InterruptedException {
         AuditRun audit = started.await(service, err());

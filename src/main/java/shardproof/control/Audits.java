@@ -205,7 +205,7 @@ final class Audits {
         List<Integer> owing = AuditRule.shardsOf(custody).stream()
                 .filter(shard -> !custody.open(shard).isEmpty() || AuditRule.isRetired(custody.of(shard)))
                 .toList();
-        // A ledger that has only blanks may have forgotten releases, which the audit is to say.
+        // A ledger that has only placeholder obligations may have forgotten releases, which the audit is to say.
         if (owing.isEmpty() && chosen == null && !custody.shards().isEmpty()) {
             return List.copyOf(custody.shards());
         }

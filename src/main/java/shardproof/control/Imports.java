@@ -105,7 +105,7 @@ record Imports(Intake intake) {
         return maker == null ? null : HashChain.originatingIn(maker);
     }
 
-    /** A lasting job gets blanks in place of the watched sources. */
+    /** A lasting job gets placeholder obligations in place of the watched sources. */
     private Custody owedBy(JobExport export, boolean temporary) {
         Custody owed =
                 temporary ? export.owedAsRestored() : export.owedAsRestored().watching(List.of());

@@ -220,7 +220,7 @@ final class JobCustody {
     }
 
     /**
-     * Gives a blank to each shard, from {@code first} on, that has neither one nor an open release. Where keys repeat, a released
+     * Gives a placeholder obligation to each shard, from {@code first} on, that has neither one nor an open release. Where keys repeat, a released
      * shard needs one too, since twins of a lost top-up would pass on that top-up's copies.
      */
     void addBlanks(int first) {
@@ -250,7 +250,7 @@ final class JobCustody {
     /** Adds what a bundle owes, and returns the shards of {@link RestoreRule.Joined#forked}. */
     List<Integer> unite(Custody given, Command.Stamp stamp, int version) {
         Custody before = owed;
-        // A blank stands for a lost release, and the bundle may have it.
+        // A placeholder obligation stands for a lost release, and the bundle may have it.
         List<Integer> found = given.obligations().stream()
                 .filter(each ->
                         each.kind() == Obligation.Kind.RELEASE && each.isOpen() && before.find(each.id()) == null)

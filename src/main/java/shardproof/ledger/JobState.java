@@ -217,7 +217,7 @@ public record JobState(
                 Obligation.State.PROVED);
     }
 
-    /** A VERIFIED of the job as it is now, as the heir of these records. */
+    /** A VERIFIED of the job as it is now, as the successor digest of these records. */
     public Heir heir(Decision verified, Set<String> of) {
         int shard = verified.shard();
         Decision.Basis basis = Objects.requireNonNull(verified.basis());
@@ -243,8 +243,8 @@ public record JobState(
     }
 
     /**
-     * What follows once a VERIFIED's rows have given the digests of these obligations and heirs. Its archive becomes their
-     * home, and it becomes the heir of those that have other rows.
+     * What follows once a VERIFIED's rows have given the digests of these obligations and successor digests. Its archive becomes their
+     * home, and it becomes the successor digest of those that have other rows.
      */
     public Proofs proofs(Decision verified, Collection<String> ids) {
         Heir verdict = heir(verified, Set.of());

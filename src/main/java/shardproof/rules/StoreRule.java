@@ -106,7 +106,7 @@ public final class StoreRule {
         anyLacksCount = Suppliers.memoize(() -> job.shards().stream().anyMatch(this::lacksCount));
     }
 
-    /** Whether the shard's source must be searched for <i>twins</i>: files whose SHA-256 is that of an archive file. */
+    /** Whether the shard's source must be searched for <i>identical copies</i>: files whose SHA-256 is that of an archive file. */
     public boolean twinsMatter(int shard) {
         return job.sources().get(shard).path() != null && twinsMatter(side(shard));
     }
@@ -116,7 +116,7 @@ public final class StoreRule {
         return !assumesCopies() && source.mayAlias(side(FileRole.ARCHIVE));
     }
 
-    /** Whether the times of twins could contradict {@code separate-copy}: one side is a folder, which the other may serve. */
+    /** Whether the times of identical copies could contradict {@code separate-copy}: one side is a folder, which the other may serve. */
     public boolean timesMatter(int shard) {
         return job.sources().get(shard).path() != null && timesMatter(side(shard));
     }
@@ -174,7 +174,7 @@ public final class StoreRule {
      * Why a shard whose sides are equal is not VERIFIED; null if it is.
      *
      * @param twin an archive file with the bytes of one of the shard's source files
-     * @param anyTwin whether any shard has such a twin
+     * @param anyTwin whether any shard has such an identical copy
      */
     public @Nullable Refusal ofVerdict(int shard, @Nullable String twin, boolean anyTwin) {
         if (lacksCount(shard)) {
@@ -192,7 +192,7 @@ public final class StoreRule {
         return twin == null || !twinsMatter(shard) ? null : twinOf("a source file", twin);
     }
 
-    /** For a twin that has the time of its source file too. */
+    /** For an identical copy that has the time of its source file too. */
     public @Nullable Refusal ofServedTwin(int shard, @Nullable String twin) {
         return twin == null || !timesMatter(shard) ? null : servedTwinOf("a source file", twin);
     }

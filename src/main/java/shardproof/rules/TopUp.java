@@ -13,7 +13,7 @@ import shardproof.reconcile.Digest;
  * @param base the digest of the rows beside the later ones, which are all owed or admitted
  * @param later the digest of the source's rows, without those in files that a release covers
  * @param erased what the archive still holds beyond both, and open erasures will take; null if nothing
- * @param holds the digest of the obligation or heir that has the base's rows, if that is not {@code base}. It has other terms, or
+ * @param holds the digest of the obligation or successor digest that has the base's rows, if that is not {@code base}. It has other terms, or
  *     some of the later rows too.
  */
 public record TopUp(

@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
- * Lets a command finish that another has overtaken. While it tries again, new requests that could overtake it in the same way
+ * Prevents starvation. While a command retries after a conflict, new requests that could conflict with it in the same way
  * wait. They do so before they hold anything, so nobody waits for them in turn, and safety rests on the ledger's fence alone.
  * Used only on the leader's loop.
  */

@@ -67,7 +67,7 @@ public final class Verification {
     /** A read that fails under a standing verdict is tried in one more round, and after that by the next run. */
     private static final int MAX_DOUBT_ROUNDS = 1;
 
-    /** A smaller job is listed too soon for its workers to miss their scans. */
+    /** A smaller job is listed so quickly that resuming its scans early would gain nothing. */
     private static final int LEAST_RESUMED_CHUNKS = 512;
 
     private final Session session;

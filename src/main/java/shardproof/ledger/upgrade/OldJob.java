@@ -129,7 +129,7 @@ public record OldJob(JobContext context, List<ShardState> shards, OldPermissions
                 .forEach(rows -> records.addCertifiedSince(last, rows));
     }
 
-    /** The homes of a shard's releases. A VERIFIED since the last one has found all their rows, and so is their heir. */
+    /** The homes of a shard's releases. A VERIFIED since the last one has found all their rows, and so is their successor digest. */
     private Map<String, Home> lastSeen(OldRecords records, int shard, ShardState state, List<Obligation> released) {
         Obligation last = released.getLast();
         OldPermissions.Holding holding = old.holding(shard);

@@ -20,7 +20,7 @@ import shardproof.rules.custody.Provable;
 import shardproof.task.JobContext;
 
 /**
- * Collects the obligations and heirs that one job's releases and permits amount to. Their ids come from their statements,
+ * Collects the obligations and successor digests that one job's releases and permits amount to. Their ids come from their statements,
  * so a ledger and a bundle that know the same release convert it to the same obligation.
  */
 final class OldRecords {
@@ -93,7 +93,7 @@ final class OldRecords {
                 State.UNPROVED));
     }
 
-    /** A check that was not recorded. Without its digest, it becomes a blank that covers the files of its manifest. */
+    /** A check that was not recorded. Without its digest, it becomes a placeholder obligation that covers the files of its manifest. */
     void addUnrecorded(int shard, Terms terms, @Nullable Digest rows, Obligation.Cover cover) {
         obligations.add(new Obligation(
                 Obligation.idOf(job().name(), shard, cover.manifest()),
@@ -137,7 +137,7 @@ final class OldRecords {
         return obligation;
     }
 
-    /** Lets {@code later}, which has these rows, stand in for the earlier records, and through its own heirs too. */
+    /** Lets {@code later}, which has these rows, stand in for the earlier records, and through its own successor digests too. */
     void addHeir(Provable later, Digest rows, List<? extends Provable> earlier) {
         List<String> ids = earlier.stream().map(Provable::id).toList();
         heirs.add(new Heir(
@@ -152,7 +152,7 @@ final class OldRecords {
                 Set.copyOf(ids)));
     }
 
-    /** A verdict as a record that can become an heir. */
+    /** A verdict as a record that can become a successor digest. */
     Heir verdict(int shard, String manifest, Digest rows, Home home, Decision.@Nullable Basis basis) {
         String id = Obligation.idOf(context.hashKey(), shard, manifest, rows);
         return new Heir(id, shard, today(), context.hashKey(), rows, READER, home, basis, Set.of());

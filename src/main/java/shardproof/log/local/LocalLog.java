@@ -60,7 +60,7 @@ public final class LocalLog implements Log, AutoCloseable {
         beforeReply.set(step);
     }
 
-    /** From now on, no deletion rests on this log while the witness could miss a rollback. */
+    /** From now on, no deletion rests on this log while the rollback marker could miss a rollback. */
     public void witnessedBy(RollbackWitness given) {
         witness = given;
     }

@@ -20,7 +20,7 @@ import shardproof.log.FolderLock;
 
 /**
  * Remembers outside a state folder how far its log has come. A snapshot of the folder's file system keeps the {@link
- * FolderMark} valid, so only a file elsewhere can show that it was rolled back. A witness that is missing or behind shows
+ * FolderMark} valid, so only a file elsewhere can show that it was rolled back. A rollback marker that is missing or behind shows
  * nothing, so no deletion is permitted while there is a {@link #gap}.
  *
  * <p>The length is kept under the name of the log's <i>branch</i>, a random id that moves with the folder. A copy or a
@@ -71,7 +71,7 @@ public final class RollbackWitness {
     RollbackWitness(Path folder, Path witnesses) throws IOException {
         this.folder = folder;
         this.witnesses = new WitnessFolders(folder, witnesses);
-        // Each witness is read before what it vouches for, since a writer changes them in the other order.
+        // Each rollback marker is read before what it vouches for, since a writer changes them in the other order.
         boolean exists = Files.isDirectory(folder);
         occupant = exists ? this.witnesses.readOwn(place(), Occupant.class).orElse(null) : null;
         upgraded = Files.exists(folder.resolve(FolderLock.FILE))
@@ -85,7 +85,7 @@ public final class RollbackWitness {
         reached = shortened ? witnessed : own;
     }
 
-    /** Whether the log of that owner had gone further than it had when this witness took its look. */
+    /** Whether the log of that owner had gone further than it had when this rollback marker took its look. */
     public boolean showsRollback(@Nullable String owner) {
         return shortened
                 || (branch.isEmpty() && owner != null && upgraded.contains(owner))

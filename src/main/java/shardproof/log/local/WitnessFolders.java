@@ -16,7 +16,7 @@ import shardproof.common.PrivateFiles;
 import shardproof.log.raft.Checksummed;
 
 /**
- * Where the witnesses of one state lie. Each account has its own folder, and so has one account under {@code sudo} or
+ * Where the rollback markers of one state lie. Each account has its own folder, and so has one account under {@code sudo} or
  * {@code cron}. The state lists those that were used, so that each command can keep up all that it may write to.
  */
 final class WitnessFolders {
@@ -57,18 +57,19 @@ final class WitnessFolders {
         }
     }
 
-    /** Why a later command's witness would not learn of what this one commits, and the cure. Comes after {@link #enlist}. */
+    /** Why a later command's rollback marker would not learn of what this one commits, and the cure. Comes after {@link #enlist}. */
     Optional<String> gap() {
         if (seals.stream().noneMatch(seal -> reaches(own, seal))) {
             return Optional.of(
-                    "its witness cannot be written to " + own + ". Set XDG_STATE_HOME to a folder that lasts");
+                    "its rollback marker cannot be written to " + own + ". Set XDG_STATE_HOME to a folder that lasts");
         }
         return seals.stream()
                 .filter(seal -> !holds(own, seal) && !reaches(Path.of(seal.folder()), seal))
                 .findFirst()
-                .map(seal -> "the witness that an earlier command kept in " + seal.folder() + " is out of reach. Give"
+                .map(seal -> "the rollback marker that an earlier command kept in " + seal.folder()
+                        + " is out of reach. Give"
                         + " all commands the same XDG_STATE_HOME, on a volume that lasts. If no command will use that"
-                        + " witness again, delete " + listFile
+                        + " marker again, delete " + listFile
                         + ", and restore the latest bundles if the state may be old");
     }
 

@@ -91,7 +91,7 @@ public record AuditReport(
     /**
      * What an audit has found of one shard.
      *
-     * @param owedRows the most rows that one of the shard's open obligations has, or that of the heir which was found
+     * @param owedRows the most rows that one of the shard's open obligations has, or that of the successor digest which was found
      * @param archiveRows all of the shard's rows at the audited place
      * @param unproved the ids of its open obligations whose rows were not found
      */

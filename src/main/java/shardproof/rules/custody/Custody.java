@@ -423,7 +423,7 @@ public final class Custody {
         return byId.get(id);
     }
 
-    /** The obligation of this id, or else the heir. */
+    /** The obligation of this id, or else the successor digest. */
     public @Nullable Provable provable(String id) {
         return byId.containsKey(id) ? byId.get(id) : heirsById.get(id);
     }
@@ -433,12 +433,12 @@ public final class Custody {
         return select(byShard.get(shard), each -> each.state() != State.SETTLED);
     }
 
-    /** The open obligations, without blanks. */
+    /** The open obligations, without placeholders. */
     public List<Obligation> open() {
         return select(stored.obligations, Custody::owesRows);
     }
 
-    /** A shard's open obligations, without blanks. */
+    /** A shard's open obligations, without placeholders. */
     public List<Obligation> open(int shard) {
         return select(byShard.get(shard), Custody::owesRows);
     }
@@ -455,7 +455,7 @@ public final class Custody {
                 .orElse(null);
     }
 
-    /** The shards that have an open obligation, be it a blank. Some may have left the job. */
+    /** The shards that have an open obligation, be it a placeholder. Some may have left the job. */
     public SortedSet<Integer> shards() {
         return ImmutableSortedSet.copyOf(stored.obligations.stream()
                 .filter(Obligation::isOpen)
@@ -463,7 +463,7 @@ public final class Custody {
                 .iterator());
     }
 
-    /** The record itself, then its heirs, then theirs. A proof of any of them proves the first. */
+    /** The record itself, then its successor digests, then theirs. A proof of any of them proves the first. */
     public List<Provable> lineage(Provable first) {
         return lineage(List.of(first));
     }
@@ -478,7 +478,7 @@ public final class Custody {
         return heirsOf.get(record.id());
     }
 
-    /** The ids of all records for which one of the chosen heirs stands in, directly or not. */
+    /** The ids of all records for which one of the chosen successor digests stands in, directly or not. */
     public Set<String> forebears(Predicate<Heir> chosen) {
         Traverser<String> upwards = Traverser.forGraph(
                 id -> Optional.ofNullable(heirsById.get(id)).map(Heir::of).orElse(Set.of()));
@@ -699,7 +699,7 @@ public final class Custody {
         return next.equals(stored) ? this : new Custody(next);
     }
 
-    /** Ends the blanks of these shards. Only one that covers files leaves a record. */
+    /** Ends the placeholder obligations of these shards. Only one that covers files leaves a record. */
     public Custody settling(Collection<Integer> shards) {
         Set<Obligation> blanks = shards.stream()
                 .flatMap(shard -> byShard.get(shard).stream())
@@ -787,7 +787,7 @@ public final class Custody {
         return ids;
     }
 
-    /** The same custody, in which heirs have other ids. */
+    /** The same custody, in which successor digests have other ids. */
     Custody renaming(UnaryOperator<String> name) {
         return new Custody(stored.with(stored.obligations, Lists.transform(stored.heirs, heir -> heir.renaming(name)))
                         .withOutdated(stored.outdated.stream()

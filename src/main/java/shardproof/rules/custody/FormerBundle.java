@@ -6,7 +6,7 @@ import shardproof.common.BadInputException;
 
 /** What a ledger takes from a bundle of 0.7.0 about a job that it has already. */
 public record FormerBundle(Custody bundled, Custody kept) {
-    /** A bundle doubts more than a ledger, since it has no history. That is needless where it adds no heir. */
+    /** A bundle doubts more than a ledger, since it has no history. That is needless where it adds no successor digest. */
     public FormerBundle withoutNeedlessDoubts() {
         return new FormerBundle(
                 bundled.replacing(owed -> {

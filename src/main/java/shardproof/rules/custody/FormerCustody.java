@@ -160,7 +160,7 @@ public record FormerCustody(Restored restored, Set<String> witnessed, long homes
                 .anyMatch(parent -> !uncheckedHeirs(custody, parent).isEmpty());
     }
 
-    /** A rolled-back ledger gave a restored heir's id to a new verdict. Digests vouch only for equal rows and for top-ups. */
+    /** A rolled-back ledger gave a restored successor digest's id to a new verdict. Digests vouch only for equal rows and for top-ups. */
     public static List<Heir> uncheckedHeirs(Custody custody, Provable parent) {
         return custody.heirsOf(parent).stream()
                 .filter(heir -> heir.remainder() == null && !addsUp(custody, parent, heir))

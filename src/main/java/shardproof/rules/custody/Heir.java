@@ -19,8 +19,8 @@ import shardproof.rules.Terms;
  * A later digest that was seen to hold the rows of earlier ones, so that a proof of it proves them too. It owes nothing
  * itself, and ends no obligation.
  *
- * @param id that of an obligation, if the heir has that one's rows. They then share their heirs.
- * @param of the ids of the obligations and heirs for which it stands in
+ * @param id that of an obligation, if the successor digest has that one's rows. They then share their successor digests.
+ * @param of the ids of the obligations and successor digests for which it stands in
  * @param remainder null unless it lacks erased rows
  * @param former the digests of a remainder before the last few erasures closed, latest first. In a released shard, only an
  *     acceptance adds any.

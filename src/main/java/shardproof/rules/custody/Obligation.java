@@ -119,7 +119,7 @@ public record Obligation(
         UNPROVED,
         /** Something may be owed of which the ledger has no digest. */
         BLANK,
-        /** A blank whose shard has been VERIFIED since. It is kept only for the files that it covers. */
+        /** A placeholder obligation whose shard has been VERIFIED since. It is kept only for the files that it covers. */
         SETTLED,
         WITHDRAWN,
         RETIRED;

@@ -45,7 +45,7 @@ public final class OutdatingRule {
                         record.digest() != null && !examined.contains(record.rowsId()) && !custody.isOutdated(record)));
     }
 
-    /** The ids of the obligations for which an acceptance's records stand in directly, and of their earlier heirs. */
+    /** The ids of the obligations for which an acceptance's records stand in directly, and of their earlier successor digests. */
     public static Set<String> byAcceptance(Custody custody, List<Heir> accepted) {
         Set<String> covered =
                 accepted.stream().flatMap(heir -> heir.of().stream()).collect(Collectors.toSet());

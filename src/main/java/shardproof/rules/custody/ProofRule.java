@@ -28,7 +28,7 @@ import shardproof.rules.Terms;
  * of picking rows is sound, because the digest decides.
  */
 public final class ProofRule {
-    /** Each record whose files are tried costs a pass over its manifest, and a busy archive gains an heir a day. */
+    /** Each record whose files are tried costs a pass over its manifest, and a busy archive gains a successor digest a day. */
     private static final int LATEST_HEIRS = 3;
 
     private ProofRule() {}
@@ -44,7 +44,7 @@ public final class ProofRule {
                 && terms.columns().containsAll(record.terms().columns());
     }
 
-    /** The record, and those of its heirs to which no verdict has added rows. */
+    /** The record, and those of its successor digests to which no verdict has added rows. */
     public static List<Provable> ownLine(Custody custody, Provable first) {
         Traverser<Provable> heirs = Traverser.forGraph(each -> custody.heirsOf(each).stream()
                 .filter(heir -> heir.remainder() != null || heir.hasRowsOf(each))
@@ -66,7 +66,7 @@ public final class ProofRule {
                 .toList();
     }
 
-    /** The open releases of the very files and rows that pass the gate again. Their heirs stand in for the new obligation too. */
+    /** The open releases of the very files and rows that pass the gate again. Their successor digests stand in for the new obligation too. */
     public static List<Obligation> releasesRepeatedBy(Obligation added, Custody custody) {
         Decision.Basis basis = added.basis();
         return custody.open(added.shard()).stream()

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * What a look at an archive has shown of some obligations and heirs, by their ids. Unknown ids are passed over.
+ * What a look at an archive has shown of some obligations and successor digests, by their ids. Unknown ids are passed over.
  *
  * @param heirs each joins the job of the records for which it stands in
  * @param homes where these were proved, which becomes their home

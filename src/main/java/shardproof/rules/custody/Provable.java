@@ -22,7 +22,7 @@ public sealed interface Provable permits Obligation, Heir {
     /** Secret. It differs from the job's own if a bundle's job has replaced the one that made the digest. */
     String hashKey();
 
-    /** Null for a blank, and where an earlier version kept no digest, so that only the home's unchanged files are a proof. */
+    /** Null for a placeholder obligation, and where an earlier version kept no digest, so that only the home's unchanged files are a proof. */
     @Nullable
     Digest digest();
 
@@ -34,7 +34,7 @@ public sealed interface Provable permits Obligation, Heir {
     /** What the verdict on these rows was bound to, if that is known. */
     Decision.@Nullable Basis basis();
 
-    /** Null unless it is an heir that lacks erased rows. */
+    /** Null unless it is a successor digest that lacks erased rows. */
     default @Nullable Remainder remainder() {
         return null;
     }

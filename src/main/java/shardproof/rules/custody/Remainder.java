@@ -24,7 +24,7 @@ import shardproof.reconcile.Digest;
 import shardproof.rules.TopUp;
 
 /**
- * What sets an heir apart that lacks erased rows.
+ * Records which erasures were subtracted from a successor digest, so that they can be undone.
  *
  * @param erasures the ids of the open ones on which it rests
  * @param taken what comes back if one of those is withdrawn, where that is known to give the digest of real rows again

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.reconcile.Digest;
 
 /**
- * What becomes of a job's heirs when an erasure ends. The ledger runs this in replay, so a change of any result needs a
+ * What becomes of a job's successor digests when an erasure ends. The ledger runs this in replay, so a change of any result needs a
  * new format.
  */
 final class RemainderRule {
@@ -42,7 +42,7 @@ final class RemainderRule {
     }
 
     /**
-     * No heir that rests on a withdrawn erasure stands in any more. A remainder that other erasures have made too gets a
+     * No successor digest that rests on a withdrawn erasure stands in any more. A remainder that other erasures have made too gets a
      * successor with the withdrawn rows added back, since their rows may be gone by now.
      */
     static List<Heir> afterWithdrawing(Custody custody, String erasure) {
@@ -121,7 +121,7 @@ final class RemainderRule {
         return Obligation.idOf(remainder, withdrawn);
     }
 
-    /** Drops each remainder that has rows which a closed erasure took. Its heirs pass to the records that it stood in for. */
+    /** Drops each remainder that has rows which a closed erasure took. Its successor digests pass to the records that it stood in for. */
     static List<Heir> withoutSuperseded(Custody custody) {
         Map<String, Set<String>> dropped = custody.heirs().stream()
                 .filter(heir -> heir.remainder() != null && isSuperseded(custody, heir))

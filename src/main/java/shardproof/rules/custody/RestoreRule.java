@@ -19,7 +19,7 @@ import shardproof.rules.Release;
 
 /**
  * Joins a bundle's custody with the ledger's. Obligations and acts always unite. Heirs do not, because one that an act has
- * removed on one side would come back from the other, and pass an archive that the act forbids. So a shard takes its heirs
+ * removed on one side would come back from the other, and pass an archive that the act forbids. So a shard takes its successor digests
  * from the side that knows all erasures and withdrawals which concern it.
  *
  * <p>The ledger runs this in replay, so a change of any result needs a new format.
@@ -152,7 +152,7 @@ public final class RestoreRule {
                         Lists.transform(side.heirs(), heir -> heir.with(home.apply(heir)))));
     }
 
-    /** Until format 10, an heir's id came from its generation, which a ledger that has gone back gives to other rows. */
+    /** Until format 10, a successor digest's id came from its generation, which a ledger that has gone back gives to other rows. */
     private static Custody withDistinctIds(Custody given, Custody kept) {
         Map<String, String> names = new HashMap<>();
         for (Heir heir : given.heirs()) {
@@ -317,7 +317,7 @@ public final class RestoreRule {
         return idsOf(heirs(custody, shard).filter(heir -> heir.remainder() != null));
     }
 
-    /** A shard's open obligations and their heirs, as far as they have digests. */
+    /** A shard's open obligations and their successor digests, as far as they have digests. */
     private static Stream<Provable> records(Custody custody, int shard) {
         return custody.lineage(custody.open(shard)).stream().filter(record -> record.digest() != null);
     }

@@ -139,7 +139,7 @@ public record SurplusRule(Custody custody) {
                         .anyMatch(left -> !left.equals(rows));
     }
 
-    /** Under other terms the same rows have another digest, but an heir that holds them all and no more has just those. */
+    /** Under other terms the same rows have another digest, but a successor digest that holds them all and no more has just those. */
     private static boolean isTwin(Heir heir, Provable record) {
         Digest rows = requireNonNull(record.digest());
         return heir.digest().equals(rows)

@@ -49,7 +49,7 @@ public record TopUpRule(Custody custody, Terms terms, String hashKey) {
         return later.count() > 0 || (state.release() != null && !state.sourceIsReleased() && source.outsideRows() > 0);
     }
 
-    /** The shard's open obligations and heirs whose rows, with the later ones, are the archive's. */
+    /** The shard's open obligations and successor digests whose rows, with the later ones, are the archive's. */
     public List<Provable> bases(int shard, Digest archive, Digest later) {
         return custody.open(shard).stream()
                 .flatMap(owed -> custody.lineage(owed).stream())

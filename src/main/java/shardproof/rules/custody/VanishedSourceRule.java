@@ -56,7 +56,7 @@ public final class VanishedSourceRule {
                 .count();
     }
 
-    /** Retired ones and withdrawn blanks. To withdraw any other says that the source stays. */
+    /** Retired ones and withdrawn placeholder obligations. To withdraw any other says that the source stays. */
     private static List<Obligation> answeredFor(List<Obligation> obligations) {
         return obligations.stream()
                 .filter(each -> each.state() == Obligation.State.RETIRED

@@ -32,7 +32,7 @@ final class TwinSearch {
 
     private final Map<Integer, String> found = new TreeMap<>();
 
-    /** By shard, how many more of its twins have the time of their original than have another. */
+    /** By shard, how many more of its identical copies have the time of their original than have another. */
     private final Map<Integer, Long> servedLead = new HashMap<>();
 
     private boolean servedOnly;

@@ -250,7 +250,7 @@ public final class AuditStage {
                 : last.objection(shard);
     }
 
-    /** A later job file may have shards that a restored ledger never knew, and so has no blanks for. */
+    /** A later job file may have shards that a restored ledger never knew, and so has no placeholder obligations for. */
     private List<Integer> unknownShards() {
         JobState kept = kept();
         return session.job.shards().stream()

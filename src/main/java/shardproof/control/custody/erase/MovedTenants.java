@@ -56,7 +56,7 @@ final class MovedTenants {
         }
     }
 
-    /** Whether all of the obligation's rows still belong to its shard, as any heir under today's rule shows. */
+    /** Whether all of the obligation's rows still belong to its shard, as any successor digest under today's rule shows. */
     boolean stays(Obligation owed) {
         return owed.kind() == Obligation.Kind.RELEASE
                 || custody.lineage(owed).stream()

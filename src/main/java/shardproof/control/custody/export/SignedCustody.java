@@ -17,11 +17,11 @@ import shardproof.task.JobContext;
 import tools.jackson.core.JacksonException;
 
 /**
- * A job with its obligations, heirs and acts, under one signature. They are kept as text, so that the signature holds however a
+ * A job with its obligations, successor digests and acts, under one signature. They are kept as text, so that the signature holds however a
  * later version would write them.
  *
  * @param job the {@link JobContext}, which says where an audit reads and how; null in format 5
- * @param forgotten the obligations that have outlasted their jobs, with their heirs; null if there are none, and before format 9
+ * @param forgotten the obligations that have outlasted their jobs, with their successor digests; null if there are none, and before format 9
  * @param chain the job's {@link HashChain}; null if it is empty, and before format 10
  * @param envelope signs a {@link CustodyRecord}
  * @param publicKey the signer's, as PEM

@@ -265,7 +265,7 @@ public final class ErasedRows {
                 .minus(selected.changeOf(record.shard()).taken());
     }
 
-    /** A top-up adds to the shard's last release or to a later obligation, which then needs a remainder beside its heir's. */
+    /** A top-up adds to the shard's last release or to a later obligation, which then needs a remainder beside its successor digest's. */
     private boolean mayBeBase(Obligation obligation) {
         return custody.open(obligation.shard()).stream()
                 .dropWhile(each -> !each.id().equals(obligation.id()))

@@ -41,7 +41,7 @@ import shardproof.task.ProofTask;
 import shardproof.workstore.EvidenceStore;
 
 /**
- * Finds the owed rows that lie among those of a shard whose sides are equal, so that its VERIFIED becomes their heir.
+ * Finds the owed rows that lie among those of a shard whose sides are equal, so that its VERIFIED becomes their successor digest.
  * It picks only from compared rows and columns, since nothing else is in the verdict's digest.
  */
 public final class HeirSearch {

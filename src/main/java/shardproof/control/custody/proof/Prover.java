@@ -51,7 +51,7 @@ final class Prover {
     /**
      * Found rows.
      *
-     * @param by the obligation, or the heir that stood in for it
+     * @param by the obligation, or the successor digest that stood in for it
      * @param pages list the files that hold the rows, if they were read for this proof
      * @param meanings those under which the rows gave the digest; null if it was not made again
      * @param pick the one that gave the digest; null if that was at hand as it is, or was not made again

@@ -22,7 +22,7 @@ interface SearchedFiles {
     /** Where the files that last held the record's rows would lie here; null if they are not known. */
     ProofTask.@Nullable EarlierPaths earlierPaths(Provable record);
 
-    /** The keys by which the rows of the record or of an heir may be picked here, the likeliest first. */
+    /** The keys by which the rows of the record or of a successor digest may be picked here, the likeliest first. */
     default List<ProofTask.Keys> keysFor(Provable record) {
         return List.of();
     }

@@ -32,7 +32,7 @@ import shardproof.task.CustodyTask.Recognize.By;
 import shardproof.task.Task;
 
 /**
- * Finds the heirs that may stand in for an obligation although 0.7.0 has left it in doubt. A verdict does if digests or manifests
+ * Finds the successor digests that may stand in for an obligation although 0.7.0 has left it in doubt. A verdict does if digests or manifests
  * show that it held the earlier rows. A remainder does if no act is in doubt.
  */
 public final class UndoubtedHeirs {
@@ -48,7 +48,7 @@ public final class UndoubtedHeirs {
         this.custody = custody;
     }
 
-    /** By id, what is left of the lineage of each obligation from which these doubts take an heir. */
+    /** By id, what is left of the lineage of each obligation from which these doubts take a successor digest. */
     public CompletableFuture<Map<String, List<Provable>>> lineages(List<DoubtfulAct> doubts) {
         Map<Obligation, List<DoubtfulAct>> doubted = new LinkedHashMap<>();
         doubts.forEach(act -> act.obligations()
@@ -70,14 +70,15 @@ public final class UndoubtedHeirs {
         });
     }
 
-    /** The ids of the obligations whose rows a round's archive is not shown to hold without the heirs that are in doubt. */
+    /** The ids of the obligations whose rows a round's archive is not shown to hold without the successor digests that are in doubt. */
     public CompletableFuture<Set<String>> unproved(
             List<DoubtfulAct> doubts, ScanStage sides, ScanStage.Archive archive) {
         return lineages(doubts).thenCompose(lineages -> {
             var prover = new Prover(
                     lineages.values(),
                     session.ledger.openErasures(sides.listing().state()));
-            // The files of the last proof may be those of a doubted heir, so it proves nothing that they are unchanged.
+            // The files of the last proof may be those of a doubted successor digest, so it proves nothing that they
+            // are unchanged.
             return prover.byReading(
                             ScannedFiles.ofArchive(sides, archive),
                             Prover.Picks.BOTH,

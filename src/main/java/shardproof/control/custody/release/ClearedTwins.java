@@ -17,7 +17,7 @@ import shardproof.rules.StoreRule;
 import shardproof.rules.custody.AliasRule;
 import shardproof.rules.custody.Obligation;
 
-/** Searches a job's archive for twins of the files that obligations cover, which a gateway may serve under any name. */
+/** Searches a job's archive for identical copies of the files that obligations cover, which a gateway may serve under any name. */
 public final class ClearedTwins {
     private final Session session;
     private final AliasRule rule;

@@ -24,8 +24,8 @@ import shardproof.rules.custody.Obligation;
 import shardproof.task.Result;
 
 /**
- * Searches an archive for twins of the files that some obligations cover. Only their manifests have those files' checksums,
- * so a lost one refuses as a twin would, unless something else shows that the archive cannot be those files.
+ * Searches an archive for identical copies of the files that some obligations cover. Only their manifests have those files' checksums,
+ * so a lost one refuses as an identical copy would, unless something else shows that the archive cannot be those files.
  *
  * @param original what a refusal calls the covered file
  * @param needsManifest false for an obligation whose manifest may be lost
