@@ -28,10 +28,16 @@ public final class Parallel {
         void run() throws ExecutionException, InterruptedException;
     }
 
-    /** The results in order. The first failure in that order ends the rest. */
+    /** The results in order. The first failure in that order ends the rest. The steps run on platform threads. */
     public static <T, R> List<R> map(List<T> items, int threads, Step<T, R> step) throws IOException {
-        ExecutorService pool = Executors.newFixedThreadPool(threads);
         List<R> results = new ArrayList<>();
+        if (threads == 1 && !Thread.currentThread().isVirtual()) {
+            for (T item : items) {
+                results.add(step.apply(item));
+            }
+            return results;
+        }
+        ExecutorService pool = Executors.newFixedThreadPool(threads);
         runAndEnd(pool, () -> {
             List<Future<R>> futures = items.stream()
                     .map(item -> pool.submit(() -> step.apply(item)))
@@ -72,7 +78,7 @@ public final class Parallel {
 
     /** Runs a step that computes or waits for a disk, and would hold up other virtual threads if it ran on one. */
     public static <T, R> R offCarrier(T item, Step<T, R> step) throws IOException {
-        return Thread.currentThread().isVirtual() ? map(List.of(item), 1, step).getFirst() : step.apply(item);
+        return map(List.of(item), 1, step).getFirst();
     }
 
     private static void runAndEnd(ExecutorService pool, Wait wait) throws IOException {

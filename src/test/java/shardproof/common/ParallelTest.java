@@ -29,6 +29,15 @@ class ParallelTest {
     }
 
     @Test
+    void oneThreadIsTheCallersUnlessThatIsVirtual() throws IOException {
+        Parallel.Step<Integer, Thread> thread = _ -> Thread.currentThread();
+
+        assertThat(Parallel.map(List.of(1, 2), 1, thread)).containsOnly(Thread.currentThread());
+        Parallel.copies(
+                1, () -> assertThat(Parallel.offCarrier(1, thread).isVirtual()).isFalse());
+    }
+
+    @Test
     void aCopyThatFailsEndsTheOthersBeforeTheCallReturns() {
         var started = new AtomicInteger();
         var ended = new AtomicInteger();
