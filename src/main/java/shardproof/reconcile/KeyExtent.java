@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import shardproof.format.ColumnValues;
+import shardproof.row.ColumnVector;
 import shardproof.scan.RowBatch;
 
 /**
@@ -28,7 +28,7 @@ public final class KeyExtent {
         private long[] second = {};
 
         void add(RowBatch batch) {
-            List<ColumnValues> key = batch.keyColumns();
+            List<ColumnVector> key = batch.keyColumns();
             if (first.length == 0) {
                 first = empty(2 * key.size());
                 second = empty(2 * key.size());
@@ -50,31 +50,21 @@ public final class KeyExtent {
             return out.content();
         }
 
-        private static void widen(long[] bounds, List<ColumnValues> key) {
+        private static void widen(long[] bounds, List<ColumnVector> key) {
             for (int column = 0; column < key.size(); column++) {
-                ColumnValues values = key.get(column);
-                int rows = values.isConstant() ? 1 : values.count();
-                widen(bounds, 4 * column, values.entries().firstWords(), values, rows);
-                widen(bounds, 4 * column + 2, values.entries().secondWords(), values, rows);
+                ColumnVector values = key.get(column);
+                widen(bounds, 4 * column, values.firstWords(), values.size());
+                // The second words of short values are all zero.
+                widen(bounds, 4 * column + 2, values.secondWords(), values.longest() > Long.BYTES ? values.size() : 1);
             }
         }
 
-        private static void widen(long[] bounds, int at, long[] words, ColumnValues values, int rows) {
+        private static void widen(long[] bounds, int at, long[] words, int rows) {
             long least = bounds[at];
             long greatest = bounds[at + 1];
-            int[] indexes = values.indexes();
-            if (values.isPlain()) {
-                // Without a gather, the compiler uses vectors.
-                for (int row = 0; row < rows; row++) {
-                    least = Math.min(least, words[row]);
-                    greatest = Math.max(greatest, words[row]);
-                }
-            } else {
-                for (int row = 0; row < rows; row++) {
-                    long word = words[indexes[row]];
-                    least = Math.min(least, word);
-                    greatest = Math.max(greatest, word);
-                }
+            for (int row = 0; row < rows; row++) {
+                least = Math.min(least, words[row]);
+                greatest = Math.max(greatest, words[row]);
             }
             bounds[at] = least;
             bounds[at + 1] = greatest;

@@ -88,6 +88,7 @@ public final class LaterKeys implements AutoCloseable {
                     store();
                 }
             }
+            batch.confirmKeys();
         }
 
         /** As {@link FileRecord#keySum}, of all keys so far. */

@@ -174,7 +174,6 @@ public final class Summary {
         digests.add(batch);
         if (fileTenants != null) {
             fileTenants.add(batch);
-            fileKeys.add(batch);
         }
         int[] cells = batch.cells();
         long[] hashes = batch.hashes();
@@ -202,6 +201,11 @@ public final class Summary {
             shard.fileRows += row - first;
             shard.fileHigh = high;
             shard.fileLow = low;
+        }
+        if (fileTenants != null) {
+            // A top-up leaves the file unread on the word of its extent and its sum of fingerprints.
+            fileKeys.add(batch);
+            batch.confirmKeys();
         }
         if (batch.anyMisplaced()) {
             fileHasMisplaced = true;

@@ -324,6 +324,26 @@ public final class ColumnVector extends ValueWriter {
         return Arrays.equals(data, offsets[row], offsets[row] + length, other.data, otherOffset, otherOffset + length);
     }
 
+    /** Whether the words agree with the rest of each value: a short one has no second word, and a long one's are in its bytes too. */
+    public boolean wordsFitPayloads() {
+        long differences = 0;
+        if (longest() <= Long.BYTES) {
+            for (int row = 0; row < size; row++) {
+                differences |= secondWords[row];
+            }
+        } else if (shortest() <= Long.BYTES || longest() > HEAD_BYTES) {
+            for (int row = 0; row < size; row++) {
+                if (lengths[row] > HEAD_BYTES) {
+                    differences |= firstWords[row] ^ Encoding.longAt(data, offsets[row]);
+                    differences |= secondWords[row] ^ Encoding.longAt(data, offsets[row] + Long.BYTES);
+                } else {
+                    differences |= secondWords[row] & ~mask(lengths[row] - Long.BYTES);
+                }
+            }
+        }
+        return differences == 0;
+    }
+
     /** Appends a value's canonical encoding to {@code out}. */
     public void encode(int row, Encoder out) {
         int length = lengths[row];

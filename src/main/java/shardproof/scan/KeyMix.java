@@ -12,7 +12,8 @@ import shardproof.row.ColumnVector;
 /**
  * Gives each key its bucket and its fingerprint, by two mixes that spread keys evenly over 64 bits. A collision only
  * costs time, and the fingerprint's factors are secret, so nobody who writes rows can aim at one. A wrong fingerprint could hide a
- * repeated key, so the two sides' fingerprints are added up and compared.
+ * repeated key, so the two sides' fingerprints are added up and compared. Owed rows have no other side, so an archive's are also
+ * computed {@link #again}.
  *
  * <p>A bucket's top eight bits follow the first key column, which usually names the directory, and the low four follow
  * the order of a UUID in the second. So a file of one directory, or a sorted one, touches few buckets.
@@ -30,6 +31,7 @@ final class KeyMix {
     private final long right;
     private final long[] firstMixes = new long[BATCH_ROWS];
     private final long[] wholeMixes = new long[BATCH_ROWS];
+    private final long[] repeated = new long[BATCH_ROWS];
 
     // The mixes of each entry of the first column's dictionary.
     private @Nullable Object dictionary;
@@ -56,16 +58,34 @@ final class KeyMix {
     void mix(ColumnValues first, ColumnVector[] others, int[] cells, long[] fingerprints) {
         int rows = first.size();
         start(first, fingerprints);
-        System.arraycopy(firstMixes, 0, wholeMixes, 0, rows);
-        for (ColumnVector column : others) {
-            add(column, wholeMixes, fingerprints);
-        }
         if (others.length > 0 && others[0].type() == ColumnType.UUID) {
+            for (ColumnVector column : others) {
+                addToFingerprints(column, fingerprints);
+            }
             addBuckets(others[0].firstWords(), 60, rows, cells);
         } else {
+            System.arraycopy(firstMixes, 0, wholeMixes, 0, rows);
+            for (ColumnVector column : others) {
+                add(column, wholeMixes, fingerprints);
+            }
             // Not the top bits, which for a key of one column are already used.
             addBuckets(wholeMixes, 52, rows, cells);
         }
+    }
+
+    /**
+     * The same fingerprints, from nothing that was kept, in an array that the next call overwrites.
+     *
+     * @param first may have one value for all {@code rows}
+     */
+    long[] again(ColumnVector first, ColumnVector[] others, int rows) {
+        Arrays.fill(repeated, 0, first.size(), 0);
+        addToFingerprints(first, repeated);
+        Arrays.fill(repeated, first.size(), rows, repeated[0]);
+        for (ColumnVector column : others) {
+            addToFingerprints(column, repeated);
+        }
+        return repeated;
     }
 
     /** Writes the fingerprint of each value by itself. */
@@ -108,13 +128,25 @@ final class KeyMix {
     }
 
     private void add(ColumnVector values, long[] mixes, long[] fingerprints) {
-        int length = values.longest();
-        if (length <= ColumnVector.HEAD_BYTES && values.shortest() == length) {
-            addWords(values, length * BUCKET_LEFT, BUCKET_RIGHT, mixes);
-            addWords(values, length * left, right, fingerprints);
+        if (hasOneShortLength(values)) {
+            addWords(values, values.longest() * BUCKET_LEFT, BUCKET_RIGHT, mixes);
+            addWords(values, values.longest() * left, right, fingerprints);
         } else {
             addAny(values, mixes, fingerprints);
         }
+    }
+
+    /** It may overwrite {@link #wholeMixes}. */
+    private void addToFingerprints(ColumnVector values, long[] fingerprints) {
+        if (hasOneShortLength(values)) {
+            addWords(values, values.longest() * left, right, fingerprints);
+        } else {
+            addAny(values, wholeMixes, fingerprints);
+        }
+    }
+
+    private static boolean hasOneShortLength(ColumnVector values) {
+        return values.longest() <= ColumnVector.HEAD_BYTES && values.shortest() == values.longest();
     }
 
     private static void addWords(ColumnVector values, long length, long factor, long[] states) {

@@ -4,12 +4,14 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static shardproof.format.RowReader.BATCH_ROWS;
 
+import com.google.common.collect.Lists;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.format.ColumnValues;
 import shardproof.format.FileFault;
 import shardproof.format.RowReader;
+import shardproof.row.Column;
 import shardproof.row.ColumnVector;
 import shardproof.row.Encoder;
 import shardproof.row.PackedKey;
@@ -27,19 +29,28 @@ final class PlacedRows implements RowBatch {
     final int[] ruleShards = new int[BATCH_ROWS];
     final ColumnValues[] key;
 
+    /** The key's columns after the first. */
+    final ColumnVector[] laterKeys;
+
     int size;
     boolean hasContent;
 
     private final int columns;
     private final KeyMix keyMix;
     private final Encoder encoder = new Encoder();
+    private final ColumnVector expansion;
     private RowReader.@Nullable Batch batch;
+
+    /** Null until somebody asks for them. */
+    private @Nullable List<ColumnVector> keyColumns;
 
     /** Each row's number in the reader's batch. */
     private int[] numbers = ColumnValues.IN_ORDER;
 
-    PlacedRows(int keyColumns, int columns, KeyMix keyMix) {
-        key = new ColumnValues[keyColumns];
+    PlacedRows(List<Column> keyColumns, int columns, KeyMix keyMix) {
+        key = new ColumnValues[keyColumns.size()];
+        laterKeys = new ColumnVector[key.length - 1];
+        expansion = new ColumnVector(keyColumns.getFirst().type(), BATCH_ROWS);
         this.columns = columns;
         this.keyMix = keyMix;
     }
@@ -47,6 +58,7 @@ final class PlacedRows implements RowBatch {
     /** Stands for all rows of the batch, of which none is misplaced yet. */
     void begin(RowReader.Batch next) {
         batch = next;
+        keyColumns = null;
         size = next.size();
         numbers = ColumnValues.IN_ORDER;
         hasContent = false;
@@ -75,6 +87,8 @@ final class PlacedRows implements RowBatch {
     /** Lets go of a file's dictionaries. */
     void release() {
         batch = null;
+        keyColumns = null;
+        expansion.clear();
         Arrays.fill(key, null);
     }
 
@@ -152,19 +166,46 @@ final class PlacedRows implements RowBatch {
     }
 
     @Override
-    public List<ColumnValues> keyColumns() {
-        return Arrays.asList(key);
+    public List<ColumnVector> keyColumns() {
+        if (keyColumns == null) {
+            ColumnValues first = key[0];
+            if (first.isConstant()) {
+                expansion.copy(first.entries(), first.indexes()[0], 1);
+            } else if (!first.isPlain()) {
+                first.expand(expansion);
+            }
+            keyColumns = Lists.asList(first.isPlain() ? first.entries() : expansion, laterKeys);
+        }
+        return keyColumns;
     }
 
     @Override
     public long[] keyWords(int row) {
         long[] words = new long[2 * key.length];
         for (int column = 0; column < key.length; column++) {
-            int entry = key[column].indexes()[numbers[row]];
-            words[2 * column] = key[column].entries().firstWords()[entry];
-            words[2 * column + 1] = key[column].entries().secondWords()[entry];
+            ColumnVector values = keyColumns().get(column);
+            int entry = values.size() == 1 ? 0 : numbers[row];
+            words[2 * column] = values.firstWords()[entry];
+            words[2 * column + 1] = values.secondWords()[entry];
         }
         return words;
+    }
+
+    @Override
+    public void confirmKeys() {
+        long[] again = keyMix.again(keyColumns().getFirst(), laterKeys, key[0].size());
+        if (size < key[0].size()) {
+            for (int row = 0; row < size; row++) {
+                again[row] = again[numbers[row]];
+            }
+        }
+        checkState(
+                Arrays.equals(again, 0, size, fingerprints, 0, size),
+                "two computations gave a key different fingerprints");
+        // The row hash has no use for some of the words, and so does not vouch for them.
+        for (ColumnVector column : keyColumns()) {
+            checkState(column.wordsFitPayloads(), "a key has changed in memory");
+        }
     }
 
     @Override

@@ -1,7 +1,7 @@
 package shardproof.scan;
 
 import java.util.List;
-import shardproof.format.ColumnValues;
+import shardproof.row.ColumnVector;
 import shardproof.row.PackedKey;
 
 /** Consecutive rows of one file, hashed and placed. It is valid only during the call that hands it over. */
@@ -54,8 +54,8 @@ public interface RowBatch {
     /** The canonical encoding of the row's key. */
     byte[] key(int row);
 
-    /** The key's columns, for these rows and for any that were left out beside them. */
-    default List<ColumnValues> keyColumns() {
+    /** The key's columns, for these rows and for any that were left out beside them. A value that all rows share may be there once. */
+    default List<ColumnVector> keyColumns() {
         return List.of();
     }
 
@@ -63,6 +63,12 @@ public interface RowBatch {
     default long[] keyWords(int row) {
         return new long[0];
     }
+
+    /**
+     * Fails unless the {@link #keyColumns} still give the {@link #keyFingerprints}. Those were computed before the hashes, so
+     * whatever vouches for the hashes then vouches for each word and fingerprint that has been used so far.
+     */
+    default void confirmKeys() {}
 
     /** Replaces {@code out} by the row's key. */
     void packKey(int row, PackedKey out);

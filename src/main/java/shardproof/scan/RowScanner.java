@@ -76,9 +76,6 @@ public final class RowScanner implements AutoCloseable {
 
     private final Set<Flaw> folderWarnings = new HashSet<>();
 
-    /** The key's columns after the first. */
-    private final ColumnVector[] laterKeys;
-
     private final PlacedRows rows;
     private @Nullable ReadOptions given;
     private boolean ignoresOthers;
@@ -173,8 +170,7 @@ public final class RowScanner implements AutoCloseable {
         }
         keyMix = KeyMix.of(secrets);
         soundFactors = factorsChecksum(hashKey);
-        laterKeys = new ColumnVector[keyColumns.length - 1];
-        rows = new PlacedRows(keyColumns.length, columns.size(), keyMix);
+        rows = new PlacedRows(job.keyColumns(), columns.size(), keyMix);
     }
 
     /** The {@link RowBatch#factorsChecksum} of a sound scanner. */
@@ -341,7 +337,9 @@ public final class RowScanner implements AutoCloseable {
         comparePath(batch, role);
         hash.begin(rows.size, kernels.apply(rows.size));
         for (int column = 0; column < columns.size(); column++) {
-            hash.add(column, batch.takeValues(column));
+            // The hash keeps a dictionary's terms, so it would not vouch for the copy that has given the fingerprints.
+            int place = role.owner() == FileRole.ARCHIVE ? Ints.indexOf(keyColumns, column) : -1;
+            hash.add(column, place > 0 ? ColumnValues.of(rows.laterKeys[place - 1]) : batch.takeValues(column));
         }
         hash.finish(rows.hashes);
         rows.hasContent = true;
@@ -376,10 +374,10 @@ public final class RowScanner implements AutoCloseable {
             }
         }
         assignShards(batch, role);
-        for (int i = 0; i < laterKeys.length; i++) {
-            laterKeys[i] = batch.column(keyColumns[i + 1]);
+        for (int i = 0; i < rows.laterKeys.length; i++) {
+            rows.laterKeys[i] = batch.column(keyColumns[i + 1]);
         }
-        keyMix.mix(rows.key[0], laterKeys, rows.cells, rows.fingerprints);
+        keyMix.mix(rows.key[0], rows.laterKeys, rows.cells, rows.fingerprints);
     }
 
     private void assignShards(RowReader.Batch batch, FileRole.Data role) throws FileFault {

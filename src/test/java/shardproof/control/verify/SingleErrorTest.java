@@ -10,19 +10,24 @@ import static shardproof.reconcile.Verdict.VERIFIED;
 
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +54,7 @@ import shardproof.reconcile.LeftOutRows;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.OffenderList;
 import shardproof.reconcile.Uniqueness;
+import shardproof.row.ColumnVector;
 import shardproof.scan.Extent;
 import shardproof.scan.RowBatch;
 import shardproof.scan.RowScanner;
@@ -168,6 +174,35 @@ class SingleErrorTest extends OnErasures {
         releaseAll();
         addLate(lateId);
         err(1, CompareTask.ListLater.class::isInstance, SingleErrorTest::withWrongFingerprint);
+
+        assertThat(code(site.verify(), 1)).isEqualTo(lateId == 1 ? Code.RELEASED_ROWS_AT_RISK : null);
+        assertHasErred();
+    }
+
+    /** The owed rows are compacted, so no source has vouched for this scan of them. */
+    @ParameterizedTest
+    @CsvSource({"fingerprint, 1", "fingerprint, 4", "word, 1", "word, 4"})
+    void anErrorInTheVeryOwedRowHidesNoRepeatOfItsKey(String error, int lateId) throws IOException {
+        releaseAll();
+        site.write(archive(1), Row.all(1).reversed());
+        addLate(lateId);
+        err(1, ARCHIVE_SCAN, onceIdsAreHashed((rows, ids) -> {
+            if (rows.size() == 3 && rows.keyWords(2)[0] == 1) {
+                (error.equals("word") ? ids : rows.keyFingerprints())[2] ^= 1L << 62;
+            }
+        }));
+
+        assertThat(code(site.verify(), 1)).isEqualTo(lateId == 1 ? Code.RELEASED_ROWS_AT_RISK : null);
+        assertHasErred();
+    }
+
+    /** The id 1 becomes 5, which lies in the extent of the later file but not in that of the owed one. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void norDoesAWordOfTheLaterKey(int lateId) throws IOException {
+        releaseAll();
+        addLate(lateId, 9);
+        err(1, CompareTask.ListLater.class::isInstance, onceIdsAreHashed((_, ids) -> ids[0] ^= 4));
 
         assertThat(code(site.verify(), 1)).isEqualTo(lateId == 1 ? Code.RELEASED_ROWS_AT_RISK : null);
         assertHasErred();
@@ -458,8 +493,9 @@ class SingleErrorTest extends OnErasures {
         site.verifyAs(Site.JOB.replace("notes", "first") + "range: {column: id, before: 4}\n");
     }
 
-    private void addLate(int id) throws IOException {
-        List<Row> late = List.of(Row.of(1, id).withBody("late"));
+    private void addLate(int... ids) throws IOException {
+        List<Row> late =
+                IntStream.of(ids).mapToObj(id -> Row.of(1, id).withBody("late")).toList();
         site.write("source/shard=1/late", late);
         site.write(archive(1) + ".late", late);
     }
@@ -535,6 +571,38 @@ class SingleErrorTest extends OnErasures {
         } finally {
             kernels.set(scanner, sound);
         }
+    }
+
+    /** Hands over each batch and the words of its ids, when the kernel has had those and goes on to the next column. */
+    private static Fault onceIdsAreHashed(BiConsumer<RowBatch, long[]> error) {
+        return (assignment, context, beforeFile) -> {
+            RowScanner scanner = context.borrowScanner();
+            context.giveBack(scanner);
+            var rows = (RowBatch) field(scanner, "rows").get(scanner);
+            var laterKeys = (ColumnVector[]) field(rows, "laterKeys").get(rows);
+            Field kernels = field(scanner, "kernels");
+            var sound = (IntFunction<?>) kernels.get(scanner);
+            Class<?>[] type = {Class.forName("shardproof.scan.NhKernel")};
+            kernels.set(scanner, (IntFunction<?>) size -> {
+                Object kernel = sound.apply(size);
+                long[] ids = laterKeys[0].firstWords();
+                var hadIds = new AtomicBoolean();
+                return Proxy.newProxyInstance(type[0].getClassLoader(), type, (_, method, arguments) -> {
+                    boolean hasIds =
+                            arguments != null && Arrays.asList(arguments).contains(ids);
+                    if (hadIds.getAndSet(hasIds) && !hasIds) {
+                        error.accept(rows, ids);
+                    }
+                    method.setAccessible(true);
+                    return method.invoke(kernel, arguments);
+                });
+            });
+            try {
+                return TaskRunner.run(assignment, context, beforeFile);
+            } finally {
+                kernels.set(scanner, sound);
+            }
+        };
     }
 
     private static Report withARowInAnotherBin(
