@@ -5,12 +5,6 @@ import java.util.List;
 
 /** The encryption keys that one look has found on a store's files. A file outlasts its key, and no listing shows either. */
 public interface Keyring {
-    /** Whether {@link Retention#expires} learns the file's key. */
-    boolean learnsAnyway(StoredFile file) throws IOException;
-
-    /** Asks for the file's key, and returns the name that a read of the file would give it now. */
-    String learn(StoredFile file) throws IOException;
-
     /** The names of the keys that have been found so far. */
     List<String> keys();
 

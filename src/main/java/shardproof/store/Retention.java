@@ -35,9 +35,24 @@ public interface Retention {
         return true;
     }
 
-    /** The same look for a caller that needs the files only until then, and so may go by the rules alone for later dates. */
-    default Retention neededUntil(Instant time) {
-        return this;
+    /**
+     * All that one request shows of a file's future.
+     *
+     * @param key the name that a read of the file gives its encryption key
+     */
+    record Outlook(@Nullable Instant expires, @Nullable String key) {}
+
+    /** The same as {@link #expires}, with the file's key. The {@link #keyring} learns that key. */
+    default Outlook ask(StoredFile file) throws IOException {
+        return new Outlook(expires(file), null);
+    }
+
+    /**
+     * What {@link #ask} gives if the file still has the key under which it was read, and the store's rules have not just
+     * changed. It costs no request, and is empty if those two do not tell.
+     */
+    default Optional<Outlook> presume(StoredFile file, String keyWhenRead) throws IOException {
+        return Optional.empty();
     }
 
     /** Empty if no key can be taken from the store's files. */

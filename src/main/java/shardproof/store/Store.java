@@ -3,6 +3,7 @@ package shardproof.store;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.net.URI;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -126,13 +127,19 @@ public interface Store extends AutoCloseable {
      */
     record Checked(Optional<String> sha256) {}
 
-    /** Hears what a read shows besides the file's bytes. */
-    interface ReadListener {
-        /** Hears, on any thread, of all bytes that arrive, also of those that have to be fetched again. */
-        void fetched(long bytes);
-
+    /** Hears what the answer to a read says of the file's future. */
+    interface OutlookListener {
         /** Hears the name by which a {@link Keyring} knows the file's key, if the store tells it. */
         default void encryptedWith(String key) {}
+
+        /** Hears when the store means to delete the file, if it announces that. */
+        default void expiresAt(Instant time) {}
+    }
+
+    /** Hears what a read shows besides the file's bytes. */
+    interface ReadListener extends OutlookListener {
+        /** Hears, on any thread, of all bytes that arrive, also of those that have to be fetched again. */
+        void fetched(long bytes);
     }
 
     /** The same as {@link #read(StoredFile, MemorySegment)}. The result is empty if the store keeps no checksum. */
@@ -163,15 +170,12 @@ public interface Store extends AutoCloseable {
     }
 
     /** A caller's copy of a file that is too large for its memory. */
-    interface Copy {
+    interface Copy extends OutlookListener {
         /** Makes the copy anew, from parts of the listed version. */
         void fill() throws IOException;
 
         /** Some of its bytes, valid until the next call. */
         MemorySegment slice(long offset, long length);
-
-        /** See {@link ReadListener#encryptedWith}. */
-        default void encryptedWith(String key) {}
     }
 
     /** The same for a copy, which is filled again if it fails the store's checksum. */

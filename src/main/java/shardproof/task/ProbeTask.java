@@ -36,8 +36,9 @@ public sealed interface ProbeTask<R extends Result> extends Task<R> {
      *
      * @param looksAround whether the folders above both sides must be open to a listing too
      * @param archive null for the job's own
-     * @param eachKey whether each file is asked for its encryption key, even if its page names one. Amazon can give
-     *     a file another key and leave its listing as it was, so nothing else is exact (journal/keys-and-replicas.md).
+     * @param eachFile whether each file is asked, even if its page and the store's rules suggest the answer. Amazon can
+     *     give a file another key and leave its listing as it was, and it acts on a changed rule only after a delay, so
+     *     nothing else is exact (journal/one-question-for-each-file.md).
      */
     @JsonTypeName("expiry")
     record Expiry(
@@ -47,7 +48,7 @@ public sealed interface ProbeTask<R extends Result> extends Task<R> {
             int parts,
             boolean looksAround,
             @Nullable AnyArchive archive,
-            boolean eachKey)
+            boolean eachFile)
             implements ProbeTask<ProbeResult.Expiries> {
 
         public Expiry(
@@ -62,7 +63,7 @@ public sealed interface ProbeTask<R extends Result> extends Task<R> {
 
         /** Only the first part looks around. */
         public Expiry withPart(int other) {
-            return new Expiry(node, shards, other, parts, looksAround && other == 0, archive, eachKey);
+            return new Expiry(node, shards, other, parts, looksAround && other == 0, archive, eachFile);
         }
     }
 

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.google.common.collect.Streams;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ public sealed interface ScanResult extends Result {
      * @param unmappedRows the rows that belong to no shard, where the job ignores such rows
      * @param extents null if no later scan may skip files by this one
      * @param checksum the same for any two scans that have computed the same digests and keys
+     * @param firstExpiry the earliest date that the reads of archive files have announced, if any
      */
     @JsonTypeName("scanned")
     record Scanned(
@@ -55,7 +57,8 @@ public sealed interface ScanResult extends Result {
             @Nullable UnmappedRows unmappedRows,
             @Nullable ExtentStamp extents,
             @JsonInclude(NON_DEFAULT) long checksum,
-            @JsonInclude(NON_EMPTY) List<Warned> warnings)
+            @JsonInclude(NON_EMPTY) List<Warned> warnings,
+            @Nullable Instant firstExpiry)
             implements ScanOutcome {
         public Scanned {
             warnings = requireNonNullElse(warnings, List.of());
@@ -64,7 +67,7 @@ public sealed interface ScanResult extends Result {
         public Scanned(Chunk chunk, Digest files, int dataFiles, long rows, String page, Ref summary, List<Ref> index) {
             this(
                     chunk, files, dataFiles, rows, 0, page, summary, index, List.of(), null, null, null, 0, null, null,
-                    0, List.of());
+                    0, List.of(), null);
         }
 
         @Override
@@ -110,9 +113,14 @@ public sealed interface ScanResult extends Result {
      * @param task the hash of the task, since another leader may give the same id to a task with other terms
      * @param scan its page lies in scratch
      * @param files how many of the chunk's first files have had their turn
+     * @param firstExpiry see {@link Scanned}
      */
     @JsonTypeName("checkpoint")
-    record Checkpoint(String task, Task.Stored scan, int files) implements ScanResult {}
+    record Checkpoint(
+            String task,
+            Task.Stored scan,
+            int files,
+            @Nullable Instant firstExpiry) implements ScanResult {}
 
     /** A value that the shard map lacks, with the number of its rows and one file that holds it. */
     record Unmapped(String value, long rows, String file) {

@@ -96,21 +96,21 @@ class ChargesTest {
         }
     }
 
-    /** A gate that permits a deletion asks for each file's key. */
+    /** A gate that permits a deletion asks each file, in its own archive and in any on which it relies. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void onAmazonItIsChargedItsHeads(boolean eachKey) throws IOException {
+    void onAmazonItIsChargedItsHeads(boolean eachFile) throws IOException {
         try (LoopbackS3 server = serve(Estate.ARCHIVE_ROOT);
                 Store store = AsAmazon.open(server.environment("http://127.0.0.1"))) {
             TaskContext context = StepTimes.taskContext(ESTATE, store, Path.of(""));
             var seal = new ManifestTask.Seal(new Node(Map.of(), pagesOfArchive(store, 3600, 600)));
             StepTimes.run(seal, context);
             String node = ((ManifestResult.Sealed) model.answers().of(seal)).sha256();
-            var task = new ProbeTask.Expiry(node, List.of(0, 4), 1, 2, false, null, eachKey);
+            var task = new ProbeTask.Expiry(node, List.of(0, 4), 1, 2, false, null, eachFile);
 
             StepTimes.run(task, context);
 
-            assertThat(heads).hasValue(eachKey ? 600 : 6);
+            assertThat(heads).hasValue(eachFile ? 600 : 6);
             assertThat(model.aboutFiles(task).all()).isEqualTo(heads.get());
         }
     }

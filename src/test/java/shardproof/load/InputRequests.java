@@ -56,7 +56,7 @@ record InputRequests(Answers answers) {
         };
     }
 
-    /** The HEADs that ask for encryption keys: two for each page, or one for each file of the shards. */
+    /** The HEADs that ask for dates and encryption keys: two for each page, or one for each file of the shards. */
     Count aboutFiles(ProbeTask.Expiry task) {
         List<Page> pages = answers.partOf(task.node(), task.part(), task.parts());
         long files = pages.stream().mapToLong(page -> page.span().files()).sum();
@@ -68,7 +68,7 @@ record InputRequests(Answers answers) {
                 : files
                         * task.shards().size()
                         / (other == null ? answers.estate().shards() : other.shardCount());
-        long requests = task.eachKey() ? ofShards : Math.min(ofShards, 2L * pages.size());
+        long requests = task.eachFile() ? ofShards : Math.min(ofShards, 2L * pages.size());
         return new Count(requests, Math.ceilDiv(requests, Costs.REQUESTS_AT_ONCE));
     }
 

@@ -82,7 +82,12 @@ record Lifecycle(
                 .flatMap(Optional::stream)
                 .min(Comparator.naturalOrder())
                 .filter(_ -> dates.stream().allMatch(Optional::isPresent))
-                .map(date -> isMidnight(date) ? date : nextMidnight(date));
+                .map(Lifecycle::upToMidnight);
+    }
+
+    /** When Amazon acts on a rule that is due at this time. */
+    static Instant upToMidnight(Instant due) {
+        return isMidnight(due) ? due : nextMidnight(due);
     }
 
     /**

@@ -22,20 +22,13 @@ final class S3Keyring implements Keyring {
 
     private final S3Client client;
     private final boolean amazon;
-    private final Asked asked;
     private final Map<String, Witness> witnesses = new ConcurrentHashMap<>();
-
-    /** Whether somebody else sends a HEAD for the file, and passes its answer to {@link #note}. */
-    interface Asked {
-        boolean elsewhere(StoredFile file) throws IOException;
-    }
 
     private record Witness(StoredFile file, boolean cold) {}
 
-    S3Keyring(S3Client client, boolean amazon, Asked asked) {
+    S3Keyring(S3Client client, boolean amazon) {
         this.client = client;
         this.amazon = amazon;
-        this.asked = asked;
     }
 
     /** Only Amazon is believed to have named every key that a file can be lost with. */
@@ -47,16 +40,7 @@ final class S3Keyring implements Keyring {
                 .or(() -> Optional.of(NO_KEY).filter(_ -> amazon));
     }
 
-    @Override
-    public boolean learnsAnyway(StoredFile file) throws IOException {
-        return asked.elsewhere(file);
-    }
-
-    @Override
-    public String learn(StoredFile file) throws IOException {
-        return note(file, new ListedObject(client, file).head(Map.of(), Map.of()));
-    }
-
+    /** Returns the name of the key that the answer shows. */
     String note(StoredFile file, Response head) {
         String key = keyOf(head, amazon).orElse(NO_KEY);
         if (file.size() > 0 && !key.equals(NO_KEY)) {

@@ -14,7 +14,7 @@ import shardproof.store.s3.HttpTransport.Response;
 
 /**
  * When a bucket's objects expire, by its lifecycle rules and by what a HEAD says. Only on Amazon, which is known by its
- * address, does either one stand in for the other. Any other store is asked for both, whatever it calls itself.
+ * address, does a HEAD stand in for rules that are not shown. Any other store must show both, whatever it calls itself.
  */
 final class S3Retention implements Retention {
     private final S3Client client;
@@ -24,23 +24,12 @@ final class S3Retention implements Retention {
     /** Null if Amazon has not shown it. */
     private final @Nullable Lifecycle lifecycle;
 
-    private final Instant neededUntil;
-
-    private S3Retention(S3Retention look, Instant neededUntil) {
-        client = look.client;
-        amazon = look.amazon;
-        lifecycle = look.lifecycle;
-        this.neededUntil = neededUntil;
-        keyring = new S3Keyring(client, amazon, this::needsHead);
-    }
-
     S3Retention(S3Client client, S3Path folder, boolean amazon) throws IOException {
         this.client = client;
         this.amazon = amazon;
-        neededUntil = Instant.MAX;
         client.trustEndpoint();
         lifecycle = readLifecycle(new S3Path(folder.bucket(), ""));
-        keyring = new S3Keyring(client, amazon, this::needsHead);
+        keyring = new S3Keyring(client, amazon);
     }
 
     private @Nullable Lifecycle readLifecycle(S3Path bucket) throws IOException {
@@ -70,51 +59,48 @@ final class S3Retention implements Retention {
 
     @Override
     public @Nullable Instant expires(StoredFile file) throws IOException {
+        return ask(file).expires();
+    }
+
+    @Override
+    public Outlook ask(StoredFile file) throws IOException {
         if (lifecycle == null || lifecycle.doubt() == null) {
-            return shownExpiry(file);
+            return shown(file);
         }
         Instant atLatest;
         try {
-            atLatest = shownExpiry(file);
+            atLatest = shown(file).expires();
         } catch (UnknownExpiryException e) {
             atLatest = e.atLatest();
         }
         throw new UnknownExpiryException(S3Path.parse(file.path()).root() + ": " + lifecycle.doubt(), atLatest);
     }
 
-    private @Nullable Instant shownExpiry(StoredFile file) throws IOException {
-        S3Path path = S3Path.parse(file.path());
-        if (!needsHead(file)) {
-            return harmlessExpiry(file).orElse(null);
-        }
-        // This also finds a file that the store lists but no longer has.
+    /** This also finds a file that the store lists but no longer has. */
+    private Outlook shown(StoredFile file) throws IOException {
         Response head = new ListedObject(client, file).head(Map.of(), Map.of());
-        keyring.note(file, head);
-        return (lifecycle == null ? Lifecycle.NONE : lifecycle)
-                .expiry(path.key(), file.size(), new Asked(file, head), AnnouncedExpiry.of(file.path(), head))
-                .orElse(null);
+        String key = keyring.note(file, head);
+        Optional<Instant> date = (lifecycle == null ? Lifecycle.NONE : lifecycle)
+                .expiry(
+                        S3Path.parse(file.path()).key(),
+                        file.size(),
+                        new Asked(file, head),
+                        AnnouncedExpiry.of(file.path(), head));
+        return new Outlook((amazon ? date.map(Lifecycle::upToMidnight) : date).orElse(null), key);
     }
 
-    private boolean needsHead(StoredFile file) throws IOException {
-        return !amazon
-                || lifecycle == null
-                || (lifecycle.mayCover(S3Path.parse(file.path()).key(), file.size())
-                        && harmlessExpiry(file).isEmpty());
-    }
-
-    /** The date that Amazon's rules give a file, if the listing shows it, and the file is not needed that long. */
-    private Optional<Instant> harmlessExpiry(StoredFile file) throws IOException {
-        String key = S3Path.parse(file.path()).key();
-        return lifecycle == null || !lifecycle.mayCover(key, file.size())
-                ? Optional.empty()
-                : lifecycle
-                        .listedExpiry(key, file.size(), S3Version.timeOf(file))
-                        .filter(date -> !date.isBefore(neededUntil));
-    }
-
+    /** On any other store, an object can have a lifetime of its own. */
     @Override
-    public Retention neededUntil(Instant time) {
-        return new S3Retention(this, time);
+    public Optional<Outlook> presume(StoredFile file, String keyWhenRead) throws IOException {
+        if (!amazon || lifecycle == null) {
+            return Optional.empty();
+        }
+        String name = S3Path.parse(file.path()).key();
+        return lifecycle.mayCover(name, file.size())
+                ? lifecycle
+                        .listedExpiry(name, file.size(), S3Version.timeOf(file))
+                        .map(date -> new Outlook(date, keyWhenRead))
+                : Optional.of(new Outlook(null, keyWhenRead));
     }
 
     @Override

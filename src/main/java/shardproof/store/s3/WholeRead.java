@@ -2,15 +2,16 @@ package shardproof.store.s3;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import shardproof.common.Parallel;
 import shardproof.store.ReadCost;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
+import shardproof.store.UnknownExpiryException;
 
 /** Reads all of a listed object, and holds the bytes to the store's checksum of it. */
 final class WholeRead {
@@ -48,17 +49,17 @@ final class WholeRead {
         };
         return repeat(() -> {
             if (file.size() <= PART_BYTES) {
-                return readAtOnce(into, counting, listener::encryptedWith);
+                return readAtOnce(into, counting, listener);
             }
             readSpan(object, 0, into.byteSize(), counting);
-            return matchesStored(into::asSlice, listener::encryptedWith);
+            return matchesStored(into::asSlice, listener);
         });
     }
 
     Optional<ObjectChecksum> into(Store.Copy copy) throws IOException {
         return repeat(() -> {
             copy.fill();
-            return matchesStored(copy::slice, copy::encryptedWith);
+            return matchesStored(copy::slice, copy);
         });
     }
 
@@ -126,11 +127,11 @@ final class WholeRead {
         });
     }
 
-    private boolean readAtOnce(MemorySegment into, S3Download.Receiver filling, Consumer<String> key)
+    private boolean readAtOnce(MemorySegment into, S3Download.Receiver filling, Store.OutlookListener listener)
             throws IOException {
         S3Download download = new S3Download(object, 0, into.byteSize(), filling);
         download.run();
-        download.head().flatMap(head -> S3Keyring.keyOf(head, amazon)).ifPresent(key);
+        download.head().ifPresent(head -> tell(head, listener));
         checksum = usable(download.checksum());
         if (checksum.isPresent()) {
             return download.matches(checksum.get(), into, this::partSize);
@@ -139,9 +140,20 @@ final class WholeRead {
         return true;
     }
 
-    private boolean matchesStored(ObjectChecksum.Content content, Consumer<String> key) throws IOException {
+    private void tell(HttpTransport.Response head, Store.OutlookListener listener) {
+        S3Keyring.keyOf(head, amazon).ifPresent(listener::encryptedWith);
+        try {
+            Optional.ofNullable(AnnouncedExpiry.of(file.path(), head))
+                    .ifPresent(expiry -> listener.expiresAt(expiry.at()));
+        } catch (UnknownExpiryException e) {
+            // The bytes are sound, and the file may go at any time.
+            listener.expiresAt(Instant.EPOCH);
+        }
+    }
+
+    private boolean matchesStored(ObjectChecksum.Content content, Store.OutlookListener listener) throws IOException {
         HttpTransport.Response head = object.head(Map.of(), ObjectChecksum.WANTED);
-        S3Keyring.keyOf(head, amazon).ifPresent(key);
+        tell(head, listener);
         checksum = usable(ObjectChecksum.of(head));
         if (checksum.isPresent()) {
             return checksum.get().matches(content, file.size(), this::partSize);

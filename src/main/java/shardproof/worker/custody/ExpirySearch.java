@@ -3,11 +3,9 @@ package shardproof.worker.custody;
 import static shardproof.worker.custody.ArchiveProbes.ask;
 import static shardproof.worker.custody.ArchiveProbes.refuse;
 
-import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -16,8 +14,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
@@ -61,13 +59,7 @@ final class ExpirySearch {
     private Result.@Nullable Refused untold;
 
     /** What the store has said of one file. */
-    private record Told(@Nullable Instant expires, Result.@Nullable Refused untold) {}
-
-    /** A request about one file, which may show when it expires. */
-    private interface Question<T> {
-        @Nullable
-        Instant expires(T file) throws IOException;
-    }
+    private record Told(Retention.Outlook outlook, Result.@Nullable Refused untold) {}
 
     private ExpirySearch(Store store, String archive, TaskContext context) {
         this.store = store;
@@ -112,12 +104,7 @@ final class ExpirySearch {
             throw refuse(
                     Code.ARCHIVE_NOT_DURABLE, archive + " lies on " + memory.get() + ", which is lost at a restart");
         }
-        LocalDate keptUntil = asked.layout().keptUntil();
-        Retention retention = ask(() -> store.retention(archive))
-                .neededUntil(
-                        keptUntil == null
-                                ? Instant.MAX
-                                : keptUntil.atStartOfDay(ZoneOffset.UTC).toInstant());
+        Retention retention = ask(() -> store.retention(archive));
         if (ask(() -> retention.mayDeleteIn(archive))) {
             askOfFiles(task, asked, retention);
         }
@@ -185,7 +172,11 @@ final class ExpirySearch {
                                             entry.shard() == FileEntry.ANY_SHARD || shards.contains(entry.shard()))
                                     .toList(),
                             (_, files) -> byPage.add(files));
-            askOfPages(byPage, retention, task.eachKey());
+            if (task.eachFile()) {
+                askOfEach(retention, byPage.stream().flatMap(List::stream).toList(), (_, _) -> {});
+            } else {
+                askOfWitnesses(retention, byPage, asked.layout().keptUntil());
+            }
         }
         if (task.part() == 0) {
             ask(() -> new ArchiveListing(context, asked.layout())
@@ -194,55 +185,30 @@ final class ExpirySearch {
         }
     }
 
-    /** A page may need only two requests, so those of many pages go out together. */
-    private void askOfPages(List<List<FileEntry>> pages, Retention retention, boolean eachKey) throws IOException {
-        Keyring keyring = retention.keyring().orElse(null);
-        Question<FileEntry> forDate = entry -> retention.expires(entry.file().physical());
-        List<FileEntry> needingRequests = new ArrayList<>();
-        for (FileEntry entry : Iterables.concat(pages)) {
-            if (keyring == null || keyring.learnsAnyway(entry.file().physical())) {
-                needingRequests.add(entry);
-            } else {
-                keep(entry, tell(forDate, entry));
-            }
-        }
-        ReadAhead.forPath(archive).forEach(needingRequests, _ -> 0, entry -> tell(forDate, entry), this::keep);
-        if (keyring != null) {
-            List<RecordedKeys> keys = new ArrayList<>();
-            for (List<FileEntry> page : pages) {
-                keys.add(new RecordedKeys(keyring, page));
-            }
-            learn(keys, RecordedKeys::witnesses);
-            learn(keys, eachKey ? RecordedKeys::unasked : RecordedKeys::doubted);
-        }
+    /** A page may need only two requests, so those of many pages go out together. No file is asked twice. */
+    private void askOfWitnesses(Retention retention, List<List<FileEntry>> pages, @Nullable LocalDate keptUntil)
+            throws IOException {
+        Presumptions presumptions = ask(() -> new Presumptions(retention, pages, keptUntil));
+        askOfEach(retention, presumptions.toAsk(), presumptions::compare);
+        askOfEach(retention, presumptions.doubted(), (_, _) -> {});
+        presumptions.forEachUpheld((entry, outlook) -> keep(entry, new Told(outlook, null)));
     }
 
-    private void learn(List<RecordedKeys> pages, Function<RecordedKeys, List<FileEntry>> chosen) throws IOException {
-        Question<Map.Entry<RecordedKeys, FileEntry>> forKey = file -> {
-            file.getKey().learn(file.getValue());
-            return null;
-        };
+    private void askOfEach(Retention retention, List<FileEntry> files, BiConsumer<FileEntry, Retention.Outlook> answers)
+            throws IOException {
         ReadAhead.forPath(archive)
-                .forEach(
-                        pages.stream()
-                                .flatMap(page -> chosen.apply(page).stream().map(entry -> Map.entry(page, entry)))
-                                .toList(),
-                        _ -> 0,
-                        file -> tell(forKey, file),
-                        (file, told) -> keep(file.getValue(), told));
+                .forEach(files, _ -> 0, entry -> tell(retention, entry.file().physical()), (entry, told) -> {
+                    keep(entry, told);
+                    if (told.untold() == null) {
+                        answers.accept(entry, told.outlook());
+                    }
+                });
     }
 
     /** Every shard's rows need a table's metadata and delete files. One that is gone may only have been superseded. */
     private Map<StoredFile, Told> tellAll(Retention retention, Set<StoredFile> files) throws IOException {
-        Keyring keyring = retention.keyring().orElse(null);
-        Question<StoredFile> question = file -> {
-            if (keyring != null && !keyring.learnsAnyway(file)) {
-                keyring.learn(file);
-            }
-            return retention.expires(file);
-        };
         Map<StoredFile, Told> all = new LinkedHashMap<>();
-        ReadAhead.forPath(archive).forEach(List.copyOf(files), _ -> 0, file -> tell(question, file), (file, told) -> {
+        ReadAhead.forPath(archive).forEach(List.copyOf(files), _ -> 0, file -> tell(retention, file), (file, told) -> {
             context.counters.listed(1);
             if (told.untold() != null && told.untold().refusals().getFirst().code() == Code.FILE_CHANGED) {
                 throw new FileChangedException(file.path());
@@ -257,10 +223,11 @@ final class ExpirySearch {
         if (told.untold() != null) {
             note(told.untold());
         }
-        if (told.expires() != null) {
+        Instant expires = told.outlook().expires();
+        if (expires != null) {
             first.merge(
                     entry.shard(),
-                    new ProbeResult.Expiring(entry.path(), told.expires()),
+                    new ProbeResult.Expiring(entry.path(), expires),
                     BinaryOperator.minBy(Comparator.comparing(ProbeResult.Expiring::at)));
         }
     }
@@ -273,16 +240,15 @@ final class ExpirySearch {
     }
 
     /** Only a store that is out of reach ends the search. */
-    private static <T> Told tell(Question<T> question, T file) throws IOException {
+    private static Told tell(Retention retention, StoredFile file) throws IOException {
         try {
-            return new Told(
-                    ask(() -> Optional.ofNullable(question.expires(file))).orElse(null), null);
+            return new Told(ask(() -> retention.ask(file)), null);
         } catch (RefusalException e) {
             if (e.getCause() instanceof StoreAccessException) {
                 throw e;
             }
             Instant atLatest = e.getCause() instanceof UnknownExpiryException unknown ? unknown.atLatest() : null;
-            return new Told(atLatest, (Result.Refused) e.trouble());
+            return new Told(new Retention.Outlook(atLatest, null), (Result.Refused) e.trouble());
         }
     }
 }

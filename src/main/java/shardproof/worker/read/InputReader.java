@@ -5,6 +5,7 @@ import static shardproof.reconcile.BlockChecksums.BLOCK_BYTES;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -79,6 +80,7 @@ public final class InputReader {
 
         private @Nullable BlockHashes hashes;
         private @Nullable String encryptionKey;
+        private @Nullable Instant expires;
 
         private Fetched(StoredFile file, Buffers.Lender buffers) throws IOException {
             sums = new FileChecksums(0);
@@ -113,6 +115,11 @@ public final class InputReader {
         /** Null if the store has not told. */
         public @Nullable String encryptionKey() {
             return encryptionKey;
+        }
+
+        /** Null if the store has announced no date. */
+        public @Nullable Instant expires() {
+            return expires;
         }
 
         public BlockChecksums blockChecksums() {
@@ -242,6 +249,11 @@ public final class InputReader {
                             public void encryptedWith(String key) {
                                 encryptionKey = key.intern();
                             }
+
+                            @Override
+                            public void expiresAt(Instant time) {
+                                expires = time;
+                            }
                         });
                 knownSha256 = checked.flatMap(Store.Checked::sha256).orElse(null);
                 return checked.isPresent();
@@ -273,6 +285,11 @@ public final class InputReader {
                 @Override
                 public void encryptedWith(String key) {
                     encryptionKey = key.intern();
+                }
+
+                @Override
+                public void expiresAt(Instant time) {
+                    expires = time;
                 }
             };
             boolean checked = context.store.copyChecked(file, checkable).isPresent();

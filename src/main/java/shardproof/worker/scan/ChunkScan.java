@@ -114,25 +114,29 @@ public final class ChunkScan {
         skipped.findAmong(Sets.difference(listed, inherited.keySet()), context);
         ScanFaults faults = new ScanFaults(findings);
         TenantDigests tenants = task.tallies() && inherited.isEmpty() ? new TenantDigests(context.job) : null;
+        findings.expires(from == null ? null : from.firstExpiry());
         int begun = from == null ? 0 : from.files();
         FileScans.Reached reached = new FileScans(context, reader, summary, index, tenants, faults)
                 .scan(splits, inherited, skipped, begun, parts.count());
         faults.requireAllRead();
         if (reached.known().size() == splits.size()) {
-            return faults.outcome(store(reached.known(), faults.findings.otherContent(), tenants));
+            return faults.outcome(store(reached.known(), findings, tenants));
         }
         if (reader.filesRead() == 0 && context.isLeaving.getAsBoolean()) {
             throw new CancellationException("this worker is leaving");
         }
-        return checkpoint(reached);
+        return checkpoint(reached, findings);
     }
 
-    private ScanResult.Checkpoint checkpoint(FileScans.Reached reached) throws IOException {
+    private ScanResult.Checkpoint checkpoint(FileScans.Reached reached, ScanFindings findings) throws IOException {
         List<FileEntry> entries = Lists.transform(reached.known(), ScannedFile::entry);
         String page = stores.scratch().putWhole(FileEntry.page(entries)).sha256();
         Ref stored = storeSummary(reached.known()).ref();
         return new ScanResult.Checkpoint(
-                Json.sha256(task), new Task.Stored(page, stored, index.finish(), null), reached.files());
+                Json.sha256(task),
+                new Task.Stored(page, stored, index.finish(), null),
+                reached.files(),
+                findings.firstExpiry());
     }
 
     /** A checkpoint holds no fault. Its faulty files are read again, with the scan's last part. */
@@ -195,8 +199,8 @@ public final class ChunkScan {
                 && rows.mayBePlacedBy(context.rule(), context.job.typeOf(context.job.shardColumn()));
     }
 
-    private ScanResult.Scanned store(
-            List<ScannedFile> all, @Nullable Refusal otherContent, @Nullable TenantDigests tenants) throws IOException {
+    private ScanResult.Scanned store(List<ScannedFile> all, ScanFindings findings, @Nullable TenantDigests tenants)
+            throws IOException {
         List<FileEntry> entries = all.stream().map(ScannedFile::entry).toList();
         if (archive && context.job.live()) {
             ShardFiles.of(all, context).forEach(own -> summary.addFiles(own.shard(), own.entries(), own.digest()));
@@ -221,14 +225,15 @@ public final class ChunkScan {
                 stored.ref(),
                 index.finish(),
                 ScanFaults.deferred(all, context.job.shardCount()),
-                otherContent,
+                findings.otherContent(),
                 hasDetails() ? task.files() : null,
                 tenants == null ? null : tenants.store(stores.scratch()),
                 leftOut.stream().mapToLong(LeftOutRows::nullRows).sum(),
                 unmapped == 0 ? null : new ScanResult.UnmappedRows(unmapped, requireNonNull(context.job.mapSha256())),
                 stamp(),
                 stored.checksum(),
-                ScanFaults.warnings(all));
+                ScanFaults.warnings(all),
+                findings.firstExpiry());
     }
 
     /** The files of a checkpoint were read for this very scan, so they may contradict another job's. */

@@ -231,6 +231,7 @@ final class FileScans {
         long outside = result.outsideRows();
         long compared = result.rows() - outside - result.unmappedRows();
         String key = role.owner() == FileRole.ARCHIVE ? fetched.encryptionKey() : null;
+        faults.findings.expires(role.owner() == FileRole.ARCHIVE ? fetched.expires() : null);
         return new ScannedFile(new FileEntry(file, sha256, compared, shard, outside, key), record);
     }
 

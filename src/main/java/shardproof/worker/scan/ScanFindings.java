@@ -1,6 +1,7 @@
 package shardproof.worker.scan;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +24,7 @@ final class ScanFindings implements InputReader.Witness {
     private final Map<StoredFile, String> earlierChecksums = new HashMap<>();
     private final Set<Code> told = ConcurrentHashMap.newKeySet();
     private @Nullable Refusal otherContent;
+    private @Nullable Instant firstExpiry;
 
     ScanFindings(TaskContext context, TaskStores stores, ScanTask.Scan task) throws IOException {
         this.context = context;
@@ -57,6 +59,18 @@ final class ScanFindings implements InputReader.Witness {
         if (told.add(finding.code()) && context.places.isUnmoved()) {
             context.tell(chunk, finding);
         }
+    }
+
+    /** Notes the date that a read of an archive file has announced, if any. */
+    void expires(@Nullable Instant time) {
+        if (time != null && (firstExpiry == null || time.isBefore(firstExpiry))) {
+            firstExpiry = time;
+        }
+    }
+
+    @Nullable
+    Instant firstExpiry() {
+        return firstExpiry;
     }
 
     /** Names the first file that had other content. */

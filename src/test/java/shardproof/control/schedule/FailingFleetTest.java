@@ -223,7 +223,7 @@ class FailingFleetTest {
     }
 
     private static ScanResult.Checkpoint checkpoint(int files) {
-        return new ScanResult.Checkpoint("", new Task.Stored("page", OBJECT, List.of(), null), files);
+        return new ScanResult.Checkpoint("", new Task.Stored("page", OBJECT, List.of(), null), files, null);
     }
 
     private void report(String worker, String id, Result result) {

@@ -68,6 +68,23 @@ class LastCopyRuleTest {
                 .isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            other   |                        | false
+            other   | names: {price: cost}   | false
+            other   | names: {price: [a, b]} | true
+            other   | uncompared: [x]        | true
+            other   | nulls: {price: ''}     | true
+            fewer   |                        | true
+            retyped |                        | true
+            """)
+    void whichDeletionMayDestroyValues(String columns, @Nullable String settings, boolean destroys) {
+        Job job = job(columns, settings);
+
+        assertThat(LastCopyRule.of(job, job.settingsOf(0)).mayDestroyValues(owed("/kept/")))
+                .isEqualTo(destroys);
+    }
+
     @Test
     void aColumnThatFilesMayLackCountsOnlyOnceTheyAreSeenToHaveIt() {
         Job job = Owings.job("move", Owings.COLUMNS, "path: '/kept/{shard}/'", "path: /cold/", "optional: [body]");

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ServerSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.store.ListedButAbsentException;
 import shardproof.store.PathRange;
+import shardproof.store.Retention;
+import shardproof.store.Retention.Outlook;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
 import shardproof.store.Stores;
@@ -42,7 +45,6 @@ class RetentionTest {
     private LoopbackS3 server;
     private Store store;
     private boolean amazon;
-    private Instant neededUntil = Instant.MAX;
     private volatile String vendor = "Other";
     private volatile Answer lifecycle = Answer.error(404, "NoSuchLifecycleConfiguration");
     private volatile Answer tagging = DENIED;
@@ -197,23 +199,26 @@ class RetentionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 11, false, 0", "true, 12, false, 1", "true, 11, true, 1", "false, 11, false, 1"})
-    void onlyAmazonsRuleThatActsLateEnoughCostsNoRequest(
-            boolean onAmazon, int keptUntilDay, boolean tagged, int requests) throws IOException {
+    @CsvSource({"true, false, true", "true, true, false", "false, false, false"})
+    void onlyAmazonsRuleWithoutTagsSuggestsADateWithoutARequest(boolean onAmazon, boolean tagged, boolean presumed)
+            throws IOException {
         amazon = onAmazon;
-        neededUntil = Instant.parse("2027-01-" + keptUntilDay + "T00:00:00Z");
         tagging = Answer.text(200, "<Tagging><TagSet><Tag><Key>tidy</Key><Value>yes</Value></Tag></TagSet></Tagging>");
         enable(tagged ? TAGGED : TEN_DAYS);
 
+        assertThat(presumed())
+                .isEqualTo(Optional.of(new Outlook(TENTH_DAY, "key")).filter(_ -> presumed));
+        assertThat(heads).hasValue(0);
         assertThat(expiry()).isEqualTo(TENTH_DAY);
-        assertThat(heads).hasValue(requests);
+        assertThat(heads).hasValue(1);
     }
 
     @Test
     void amazonNeedsNoFurtherRight() throws IOException {
         amazon = true;
-        assertThat(expiry()).isNull();
+        assertThat(presumed()).contains(new Outlook(null, "key"));
         assertThat(heads).as("no rule covers the file").hasValue(0);
+        assertThat(expiry()).isNull();
 
         enable(TAGGED);
         assertThat(expiry()).isNull();
@@ -385,16 +390,26 @@ class RetentionTest {
     }
 
     private @Nullable Instant expiry() throws IOException {
+        return look(Retention::ask).expires();
+    }
+
+    private Optional<Outlook> presumed() throws IOException {
+        return look((retention, file) -> retention.presume(file, "key"));
+    }
+
+    private interface Question<T> {
+        T about(Retention retention, StoredFile file) throws IOException;
+    }
+
+    private <T> T look(Question<T> question) throws IOException {
         List<StoredFile> files = new ArrayList<>();
         store.listing().visit("s3://data/arc/", PathRange.ALL, files::add);
         if (!amazon) {
-            return store.retention("s3://data/arc/").neededUntil(neededUntil).expires(files.getFirst());
+            return question.about(store.retention("s3://data/arc/"), files.getFirst());
         }
         var settings = S3Settings.fromVariables(server.environment("http://127.0.0.1"));
         try (var client = new S3Client(settings.resolve(), RetryPolicy.STANDARD, Addresses.Resolver.system())) {
-            return new S3Retention(client, S3Path.parse("s3://data/arc/"), true)
-                    .neededUntil(neededUntil)
-                    .expires(files.getFirst());
+            return question.about(new S3Retention(client, S3Path.parse("s3://data/arc/"), true), files.getFirst());
         }
     }
 }

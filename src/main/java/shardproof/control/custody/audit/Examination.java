@@ -7,6 +7,8 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +34,7 @@ import shardproof.rules.Judge;
 import shardproof.rules.ReleaseRule;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.DoubtfulAct;
+import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.OwedRows;
 import shardproof.rules.custody.Proofs;
 import shardproof.task.Result;
@@ -148,13 +151,26 @@ final class Examination {
     private void askExpiry(ArchiveExpiry store, boolean mayRepeat) {
         SetMultimap<ScanStage.ArchiveNode, Integer> byNode = LinkedHashMultimap.create();
         found.forEach((shard, own) -> own.nodes().forEach(node -> byNode.put(node, shard)));
+        boolean eachFile = hasReadAnEarlyExpiry();
         await(Futures.each(
                 byNode.keySet(),
-                node -> store.askAlone(node.sha256(), node.pages(), List.copyOf(byNode.get(node)))
+                node -> store.askAlone(node.sha256(), node.pages(), List.copyOf(byNode.get(node)), eachFile)
                         .thenAccept(dates -> {
                             dates.first().forEach(this::keepFirst);
                             dates.untold().forEach(trouble -> noteSilence(trouble, mayRepeat));
                         })));
+    }
+
+    /** The rules may not show that date any more. Only a question about each file tells whose it is, and whether it still holds. */
+    private boolean hasReadAnEarlyExpiry() {
+        return proofs.archive().scans().all().stream()
+                .flatMap(scan -> Stream.ofNullable(scan.firstExpiry()))
+                .min(Comparator.naturalOrder())
+                .map(time -> LocalDate.ofInstant(time, ZoneOffset.UTC))
+                .filter(day -> found.keySet().stream()
+                        .anyMatch(shard -> !Lifetime.audited(sides.session().job, custody(), shard)
+                                .allowsDeletionOn(day)))
+                .isPresent();
     }
 
     private void findAliases() {

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import shardproof.control.runtime.Futures;
 import shardproof.control.tasks.ManifestInspector;
@@ -28,9 +29,13 @@ import shardproof.task.ManifestResult;
 import shardproof.task.ManifestTask;
 import shardproof.task.ProbeTask;
 
-/** Asks a home's store whether the files that prove some obligations will last for as long as their rows are owed. */
-record HomeExpiry(Session session, Home home) {
-    /** A gate asks about every other table's home at once, so each is cut more coarsely than its own archive. */
+/**
+ * Asks a home's store whether the files that prove some obligations will last for as long as their rows are owed.
+ *
+ * @param relied the obligations for which {@link ProbeTask.Expiry#eachFile each file} is asked
+ */
+record HomeExpiry(Session session, Home home, Predicate<Obligation> relied) {
+    /** A gate may ask for witnesses in every other table's home at once, so those are cut more coarsely than its own archive. */
     private static final int PAGES_PER_PART = 16;
 
     /** A proof, and the archive in which it was made. */
@@ -42,6 +47,7 @@ record HomeExpiry(Session session, Home home) {
         found.forEach((obligation, held) -> byFiles.computeIfAbsent(
                         Arrays.asList(
                                 obligation.job(),
+                                relied.test(obligation),
                                 lastProof(held.proof()),
                                 held.proof().pages()),
                         _ -> new LinkedHashMap<>())
@@ -58,8 +64,9 @@ record HomeExpiry(Session session, Home home) {
                                                 + Assumption.VISIBLE_EXPIRY));
                         return Futures.done();
                     }
-                    return ask(all).thenAccept(dates -> group.forEach(
-                            (obligation, held) -> doubt(dates, held.proof().by().shard(), owed.apply(obligation))
+                    return ask(all, group.keySet().stream().anyMatch(relied))
+                            .thenAccept(dates -> group.forEach((obligation, held) -> doubt(
+                                            dates, held.proof().by().shard(), owed.apply(obligation))
                                     .ifPresent(why -> doubts.put(obligation.id(), why))));
                 })
                 .thenApply(done -> doubts);
@@ -77,7 +84,7 @@ record HomeExpiry(Session session, Home home) {
         return proof.way() == Prover.Way.READ ? null : proof.by().home().node();
     }
 
-    private CompletableFuture<ExpiryDates> ask(List<Held> group) {
+    private CompletableFuture<ExpiryDates> ask(List<Held> group, boolean eachFile) {
         ListedFiles files = group.getFirst().files();
         Prover.Proof proof = group.getFirst().proof();
         String last = lastProof(proof);
@@ -92,11 +99,9 @@ record HomeExpiry(Session session, Home home) {
         List<Integer> shards = SearchedFiles.shardsOf(
                 Lists.transform(group, held -> held.proof().by()));
         var archive = new ProbeTask.AnyArchive(files.layout(), files.places());
+        int parts = ManifestInspector.parts(eachFile ? pages : Math.ceilDiv(pages, PAGES_PER_PART));
         return node.thenCompose(name -> ExpiryDates.ask(
-                files.look(),
-                new ProbeTask.Expiry(
-                        name, shards, 0, ManifestInspector.parts(Math.ceilDiv(pages, PAGES_PER_PART)), false, archive),
-                true));
+                files.look(), new ProbeTask.Expiry(name, shards, 0, parts, false, archive, eachFile), true));
     }
 
     private static Optional<String> doubt(ExpiryDates dates, int shard, Lifetime owed) {

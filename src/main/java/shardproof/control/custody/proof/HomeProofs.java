@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
@@ -82,19 +83,26 @@ public final class HomeProofs {
         public static final AtHomes NONE = new AtHomes(Set.of(), Map.of());
     }
 
-    /** Finds which obligations are proved at their homes, by themselves or by an heir at its own. */
-    public CompletableFuture<AtHomes> proved(Collection<Obligation> owed) {
+    /**
+     * Finds which obligations are proved at their homes, by themselves or by an heir at its own.
+     *
+     * @param relied those of which a deletion may destroy values. Each of their files is asked whether it will last.
+     */
+    public CompletableFuture<AtHomes> proved(Collection<Obligation> owed, Predicate<Obligation> relied) {
         Set<String> proved = new TreeSet<>();
         Map<String, String> fleeting = new TreeMap<>();
         return Futures.each(
                         Multimaps.index(owed, Obligation::job).asMap().values(),
-                        ofJob -> prove(ofJob, proved, fleeting))
+                        ofJob -> prove(ofJob, relied, proved, fleeting))
                 .thenApply(done -> new AtHomes(proved, Maps.filterKeys(fleeting, id -> !proved.contains(id))));
     }
 
     /** Takes one job's homes in turn, since a proof at one spares the look at the next. */
     private CompletableFuture<Void> prove(
-            Collection<Obligation> owed, Set<String> proved, Map<String, String> fleeting) {
+            Collection<Obligation> owed,
+            Predicate<Obligation> relied,
+            Set<String> proved,
+            Map<String, String> fleeting) {
         Map<Home, Map<Obligation, List<Provable>>> byHome = new LinkedHashMap<>();
         for (Obligation obligation : owed) {
             for (Provable record : atPresentHomes(obligation)) {
@@ -107,7 +115,7 @@ public final class HomeProofs {
             Map<Obligation, List<Provable>> open = new LinkedHashMap<>(Objects.requireNonNull(byHome.get(home)));
             open.keySet().removeIf(obligation -> proved.contains(obligation.id()));
             return search(home, open, true)
-                    .thenCompose(found -> doubts(home, found).thenAccept(doubts -> {
+                    .thenCompose(found -> doubts(home, found, relied).thenAccept(doubts -> {
                         fleeting.putAll(doubts);
                         found.keySet().stream()
                                 .map(Obligation::id)
@@ -125,8 +133,9 @@ public final class HomeProofs {
     }
 
     /** By id, why the files that gave these proofs may go while their rows are owed. */
-    private CompletableFuture<Map<String, String>> doubts(Home home, Map<Obligation, HomeExpiry.Held> found) {
-        return new HomeExpiry(session, home).doubts(found, obligation -> {
+    private CompletableFuture<Map<String, String>> doubts(
+            Home home, Map<Obligation, HomeExpiry.Held> found, Predicate<Obligation> relied) {
+        return new HomeExpiry(session, home, relied).doubts(found, obligation -> {
             JobState owner = jobs.get(obligation.job());
             return Lifetime.owed(obligation, owner == null ? null : owner.job(), custodies);
         });

@@ -39,6 +39,7 @@ public record ArchiveExpiry(Session session, String caller) {
                         basis.archivePages(),
                         shards,
                         needsEvidence,
+                        needsEvidence,
                         needsEvidence ? look : look.waived())
                 .thenApply(dates -> {
                     for (Result.Trouble trouble : dates.untold()) {
@@ -50,9 +51,13 @@ public record ArchiveExpiry(Session session, String caller) {
                 });
     }
 
-    /** All that the store tells of any node's files. No deletion follows, so the folders around the two sides may be closed. */
-    public CompletableFuture<ExpiryDates> askAlone(String node, int pages, List<Integer> shards) {
-        return ask(node, pages, shards, false, SecondLook.at(session, FileRole.ARCHIVE));
+    /**
+     * All that the store tells of any node's files. No deletion follows, so the folders around the two sides may be closed.
+     *
+     * @param eachFile see {@link ProbeTask.Expiry}
+     */
+    public CompletableFuture<ExpiryDates> askAlone(String node, int pages, List<Integer> shards, boolean eachFile) {
+        return ask(node, pages, shards, false, eachFile, SecondLook.at(session, FileRole.ARCHIVE));
     }
 
     private static boolean showsNoLifetimes(Result.Trouble trouble) {
@@ -61,9 +66,9 @@ public record ArchiveExpiry(Session session, String caller) {
     }
 
     private CompletableFuture<ExpiryDates> ask(
-            String node, int pages, List<Integer> shards, boolean permitsDeletion, SecondLook look) {
-        var question = new ProbeTask.Expiry(
-                node, shards, 0, ManifestInspector.parts(pages), permitsDeletion, null, permitsDeletion);
+            String node, int pages, List<Integer> shards, boolean permitsDeletion, boolean eachFile, SecondLook look) {
+        var question =
+                new ProbeTask.Expiry(node, shards, 0, ManifestInspector.parts(pages), permitsDeletion, null, eachFile);
         return ExpiryDates.ask(look, question, permitsDeletion).thenCompose(dates -> requirePresent(dates, shards));
     }
 

@@ -134,7 +134,7 @@ final class HomeMoves {
                 .distinct()
                 .filter(folder -> own.stream().noneMatch(home -> Locations.overlap(home, folder)));
         return owing.provedApart(
-                        session, unknown, Stream.concat(without.stream(), left).toList())
+                        session, unknown, Stream.concat(without.stream(), left).toList(), _ -> true)
                 .thenApply(proved -> {
                     unknown.forEach(each -> staysAtHome.put(each.id(), without, proved.contains(each.id())));
                     return copied.stream()

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import shardproof.api.UnavailableException;
@@ -85,16 +86,21 @@ public final class Owing {
                 .toList();
     }
 
-    /** The ids of those obligations that are proved at their homes now, and will last there, without covered files or any in these folders. None is if a home lacks a second worker's look. */
+    /**
+     * The ids of those obligations that are proved at their homes now, and will last there, without covered files or any in
+     * these folders. None is if a home lacks a second worker's look.
+     *
+     * @param relied see {@link HomeProofs#proved}
+     */
     public CompletableFuture<Set<String>> provedApart(
-            Session session, Collection<Obligation> owed, List<String> folders) {
-        return provedApartIfSeen(session, owed, folders).thenApply(proved -> proved.orElse(Set.of()));
+            Session session, Collection<Obligation> owed, List<String> folders, Predicate<Obligation> relied) {
+        return provedApartIfSeen(session, owed, folders, relied).thenApply(proved -> proved.orElse(Set.of()));
     }
 
     /** The same, but absent if a home lacks that look. */
     public CompletableFuture<Optional<Set<String>>> provedApartIfSeen(
-            Session session, Collection<Obligation> owed, List<String> folders) {
-        return provedApart(session, owed, folders, List.of())
+            Session session, Collection<Obligation> owed, List<String> folders, Predicate<Obligation> relied) {
+        return provedApart(session, owed, folders, List.of(), relied)
                 .thenApply(found -> Optional.of(found.lasting()))
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof UnavailableException
                         ? completedFuture(Optional.empty())
@@ -103,7 +109,11 @@ public final class Owing {
 
     /** The same, where a file that is read does not count either if it has the bytes of one that {@code twins} list. */
     CompletableFuture<HomeProofs.AtHomes> provedApart(
-            Session session, Collection<Obligation> owed, List<String> folders, List<Page> twins) {
+            Session session,
+            Collection<Obligation> owed,
+            List<String> folders,
+            List<Page> twins,
+            Predicate<Obligation> relied) {
         if (owed.isEmpty()) {
             return completedFuture(HomeProofs.AtHomes.NONE);
         }
@@ -116,7 +126,7 @@ public final class Owing {
         return TaskFailures.ifLost(
                 coveredPages(session, homes)
                         .thenCompose(covered -> proofs(session, new ProofTask.Without(folders, covered, twins), owed))
-                        .thenCompose(proofs -> proofs.proved(owed)),
+                        .thenCompose(proofs -> proofs.proved(owed, relied)),
                 () -> completedFuture(HomeProofs.AtHomes.NONE));
     }
 

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import shardproof.control.custody.proof.HomeProofs;
@@ -32,7 +33,8 @@ import shardproof.task.Task;
  */
 record ServedHomes(Candidates candidates, List<Integer> shards) {
     /** Finds which are proved at their homes, without covered files, these sources, or files in {@code folders}. */
-    CompletableFuture<HomeProofs.AtHomes> provedApart(Owing owing, List<Obligation> owed, List<String> folders) {
+    CompletableFuture<HomeProofs.AtHomes> provedApart(
+            Owing owing, List<Obligation> owed, List<String> folders, Predicate<Obligation> relied) {
         Session session = candidates.session;
         Map<Obligation, List<Home>> open = owing.open();
         List<StoreRule.Side> sources = shards.stream()
@@ -55,7 +57,7 @@ record ServedHomes(Candidates candidates, List<Integer> shards) {
                         doubted.entrySet(),
                         homes -> hadTwin(homes.getValue(), pages)
                                 .thenAccept(had -> without.addAll(had ? Set.of(homes.getKey()) : Set.of())))
-                .thenCompose(done -> owing.provedApart(session, owed, List.copyOf(without), pages))
+                .thenCompose(done -> owing.provedApart(session, owed, List.copyOf(without), pages, relied))
                 .thenCombine(
                         lostInto(owing, owed),
                         (found, lost) ->

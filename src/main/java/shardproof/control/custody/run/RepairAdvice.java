@@ -211,7 +211,7 @@ public final class RepairAdvice {
                         .collect(ImmutableSet.toImmutableSet());
                 List<String> without =
                         Stream.concat(Stream.of(folder()), sharing.stream()).toList();
-                return owing.provedApartIfSeen(session, apart, without)
+                return owing.provedApartIfSeen(session, apart, without, _ -> true)
                         .thenApply(proved -> Maps.toMap(asked.keySet(), owed -> {
                             if (proved.isEmpty() && apart.contains(owed)) {
                                 return Safety.UNSEEN;

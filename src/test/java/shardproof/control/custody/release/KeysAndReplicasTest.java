@@ -38,10 +38,14 @@ import shardproof.common.KnownBug;
 import shardproof.common.Refusal;
 import shardproof.control.Auditor;
 import shardproof.control.LocalService;
+import shardproof.control.tasks.ManifestInspector;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
 import shardproof.job.Job;
 import shardproof.job.JobFile;
+import shardproof.manifest.FileEntry;
+import shardproof.manifest.Pages;
+import shardproof.store.StoredFile;
 import shardproof.store.Stores;
 import shardproof.store.s3.AsAmazon;
 import shardproof.store.server.Bucket;
@@ -149,10 +153,135 @@ class KeysAndReplicasTest {
         Job job = verify("notes", "other/dump/", "lake/copy/", ", keptUntil: 2999-01-01");
 
         requests.clear();
-        assertThat(check(job)).isNull();
+        assertThat(certify(job)).isNull();
         assertThat(requestsFor("HEAD", "rows/")).hasSizeBetween(1, 9);
+        assertThat(check(job)).isNull();
         disabledKeys.add("rare");
         assertThat(requireNonNull(check(job)).reason()).contains(rewritten ? "owing" : "the key rare");
+    }
+
+    /** The second job keeps its archive for a shorter time, or leaves out a column of its source. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeletionThatDestroysValuesAsksEachFileOfAnotherJobsHome(boolean uncompared) throws IOException {
+        Job job = uncompared ? otherTable(", uncompared: [note]", "") : otherTable("", ", keptUntil: 2999-01-01");
+        put("arc/rows/1200", row(1200).withHeader(KEY, "stray"));
+
+        requests.clear();
+        assertThat(check(job)).isNull();
+        assertEachIsAskedOnce(400);
+        assertStoppedBy(job, "stray");
+    }
+
+    @Test
+    void aTableThatIsKeptWholeAsksOnlyWitnessesThere() throws IOException {
+        Job job = otherTable("", "");
+
+        requests.clear();
+        assertThat(check(job)).isNull();
+        assertThat(requestsFor("HEAD", "rows/")).hasSizeBetween(1, 9);
+    }
+
+    /** Verifies a job with other columns, after one of 400 files has passed its gate. */
+    private Job otherTable(String ofSource, String ofArchive) throws IOException {
+        onAmazon();
+        putMany("arc/rows/", "common");
+        assertThat(check(verify("owing", "src/export/", "arc/rows/"))).isNull();
+        ServedObject file = ServedObject.of(new TestFile(TestColumn.longs("number", 1L)).bytes());
+        put("other/dump/1", file);
+        put("lake/copy/1", file);
+        return verify("notes", "number", "other/dump/", ofSource, "lake/copy/", ofArchive);
+    }
+
+    /** A rule was lengthened or removed a moment ago, and one file in the middle still answers by the old one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onAmazonAnAnnouncedDateCountsWhateverTheRulesSay(boolean removed) throws IOException {
+        Job job = verifyUnderAHarmlessRule();
+        lifecycle = removed ? null : lifecycle;
+        requests.clear();
+        assertThat(check(job)).isNull();
+        assertEachIsAskedOnce(400);
+
+        announceExpiry(1200, 2100);
+
+        assertRefused(job, "rows/1200");
+    }
+
+    /** The first file of the page is a witness, and its own date would do. */
+    @Test
+    void aWitnessThatContradictsTheRulesHasEachFileAskedForACertificateToo() throws IOException {
+        Job job = verifyUnderAHarmlessRule();
+        announceExpiry(1000, 2121);
+        announceExpiry(1200, 2100);
+
+        requests.clear();
+        assertThat(requireNonNull(certify(job)).reason()).contains("rows/1200");
+        assertEachIsAskedOnce(400);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2100, archive-expires", "2120, VERIFIED"})
+    void anAuditHeedsTheDateThatItsReadOfAFileAnnounces(int year, String finding) throws Exception {
+        Job job = verifyUnderAHarmlessRule();
+        var _ = service.call(new Request.Check(job, List.of(new Request.Claim(0, null, null)), true));
+        announceExpiry(1200, year);
+
+        requests.clear();
+        assertThat(Auditor.findings(audit("notes"))).containsExactly("0 " + finding);
+        assertThat(requestsFor("HEAD", "rows/")).hasSizeLessThan(finding.equals("VERIFIED") ? 10 : 410);
+    }
+
+    /** Every file expires in 2126, and is needed until 2120. */
+    private Job verifyUnderAHarmlessRule() throws IOException {
+        onAmazon();
+        lifecycle = Answer.text(
+                200,
+                "<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter/><Expiration><Days>36500</Days></Expiration></Rule></LifecycleConfiguration>");
+        putMany("arc/rows/", "common");
+        return verify("notes", "src/export/", "arc/rows/", ", keptUntil: 2120-01-01");
+    }
+
+    private void announceExpiry(int id, int year) throws IOException {
+        put(
+                "arc/rows/" + id,
+                row(id).withHeader(KEY, "common")
+                        .withHeader("x-amz-expiration", "expiry-date=\"01 Jan " + year + " 00:00:00 GMT\""));
+    }
+
+    /** Each of these files ends a page, so they are as many pages as a live archive of 25,000 files has. */
+    @Test
+    void manyPagesAreSharedAmongTasksAndANewKeyIsFoundInTheLast() throws IOException {
+        onAmazon();
+        FileEntry after = FileEntry.unread(new StoredFile("s3://arc/z", 1, "v", false));
+        List<Long> ids = LongStream.iterate(100_000, id -> id + 1)
+                .filter(id -> Pages.cut(List.of(
+                                        FileEntry.unread(
+                                                new StoredFile("s3://arc/rows/" + id + ".parquet", 1, "v", false)),
+                                        after))
+                                .size()
+                        == 2)
+                .limit(48)
+                .boxed()
+                .toList();
+        for (long id : ids) {
+            put("arc/rows/" + id, row(id).withHeader(KEY, "common"));
+        }
+        put("src/export/all", ServedObject.of(new TestFile(TestColumn.longs("id", ids.toArray())).bytes()));
+        Job job = verify("notes", "src/export/", "arc/rows/", ", live: true");
+        put("arc/rows/" + ids.getLast(), row(ids.getLast()).withHeader(KEY, "stray"));
+
+        requests.clear();
+        assertThat(check(job)).isNull();
+        assertThat(requests)
+                .as("each task reads the rules")
+                .filteredOn(request -> request.query().containsKey("lifecycle"))
+                .hasSize(3);
+        assertEachIsAskedOnce(48);
+        assertStoppedBy(job, "stray");
+        assertThat(ManifestInspector.parts(Integer.MAX_VALUE))
+                .as("the most tasks that the leader holds")
+                .isEqualTo(64);
     }
 
     /** Every file expires on 2126-12-08, and one that a second rule covers a day sooner. */
@@ -485,6 +614,14 @@ class KeysAndReplicasTest {
                 .toList();
     }
 
+    private void assertEachIsAskedOnce(int files) {
+        assertThat(requestsFor("HEAD", "rows/"))
+                .extracting(LoopbackS3.Request::key)
+                .filteredOn(key -> key.endsWith(".parquet"))
+                .doesNotHaveDuplicates()
+                .hasSize(files);
+    }
+
     private void assertStoppedBy(Job job, String key) {
         disabledKeys.add(key);
         assertThat(requireNonNull(check(job), "the gate has passed").reason()).contains("the key " + key);
@@ -504,15 +641,20 @@ class KeysAndReplicasTest {
     }
 
     private Job verify(String name, String source, String archive, String settings) throws IOException {
-        JobFile file = JobFile.load(
-                Files.writeString(folder.resolve(name + ".yaml"), """
-                name: %s
-                columns: {id: int}
-                key: id
-                shards: {count: 1, column: id, rule: modulo}
-                source: {path: 's3://%s', assume: [complete-listing]}
-                archive: {path: 's3://%s', assume: [visible-expiry, separate-copy]%s}
-                """.formatted(name, source, archive, settings)));
+        return verify(name, "id", source, "", archive, settings);
+    }
+
+    private Job verify(String name, String column, String source, String ofSource, String archive, String ofArchive)
+            throws IOException {
+        JobFile file = JobFile.load(Files.writeString(
+                folder.resolve(name + ".yaml"), """
+                name: %1$s
+                columns: {%2$s: int}
+                key: %2$s
+                shards: {count: 1, column: %2$s, rule: modulo}
+                source: {path: 's3://%3$s', assume: [complete-listing]%4$s}
+                archive: {path: 's3://%5$s', assume: [visible-expiry, separate-copy]%6$s}
+                """.formatted(name, column, source, ofSource, archive, ofArchive)));
         long run = service.call(new Request.Verify(file.job(), file.map(), List.of(0), false, false))
                 .run();
         while (service.call(new Request.Status(name, null, null, true)).finishedRun() < run) {
