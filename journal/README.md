@@ -54,6 +54,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [What nothing can tell from a sound case](what-nothing-can-tell.md)
 - [Pinned places](pinned-places.md)
 - [Encryption keys and replication](keys-and-replicas.md)
+- [One question for each file](one-question-for-each-file.md)
 - [The gate counts listers](counting-listers.md)
 - [Evidence from stores, in place of guesses](evidence-from-stores.md)
 - [What a store or a node can still hide](what-a-store-can-hide.md) mends parts of that, and of [positive-news.md](positive-news.md).

@@ -245,3 +245,12 @@ A second model read these, and planted two bugs.
 | `SimulationPromises` | A misplaced row no longer excuses a void. It may only add to the reason of a list with extra rows. |
 | `FencedEntriesTest`, `LedgerGuardsTest` | They name the command's new field. Entries without it must still void. |
 | `UnaidedRunTest`, as reviewed | Its job assumes `one-store`, so that its one worker may release for the test of audits. Its other tests pass no gate, and so are as strict. |
+
+## One question for each file
+
+| Test | Change |
+|---|---|
+| `RecordedKeysTest` | Its class is gone. `PresumptionsTest` pins exactly which files are asked in the same three cases, and in three about dates. |
+| `RetentionTest` | The two tests that counted no request on Amazon now count none for a presumption, since a question always sends one. The comparison with `keptUntil` has moved to `PresumptionsTest`. |
+| `KeysAndReplicasTest.theKeysOfAnotherJobsHomeAreTriedToo` | Its bound of 9 HEADs was the bug, since that job keeps its archive for a shorter time. The bound now holds for its certificate, and in a new test for the check of a table that is kept whole. |
+| `ChargesTest`, `FailingFleetTest` | They name a renamed flag and a new field. |

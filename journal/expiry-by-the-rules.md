@@ -7,3 +7,5 @@ On Amazon, the gate now takes a file's date from the rules and its listed time, 
 A file is still asked if a rule with tags covers it, since a lower bound would refuse sound archives. It is also asked if its date is too early, and on every other store, where an object can have a lifetime of its own.
 The price is the one that uncovered files already pay: a rule that was lengthened minutes ago may still act by its old date. A gate of few files still asks each [for its encryption key](keys-and-replicas.md).
 `RetentionTest` counts the requests on a mock. Nothing ran on Amazon.
+
+A gate that permits a deletion [no longer takes this shortcut](one-question-for-each-file.md).

@@ -413,11 +413,13 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [In a large archive, not even a small shard's files were all asked](expiry-asks-few-files-of-small-shard.md)
 - [A source that could not be read again confirmed its release](failed-reread-confirms-old-release.md)
 - [A faithful migration was refused for a unit that a home once had](faithful-migration-refused-for-units.md)
+- [On Amazon, the gate ignored the date that a file announced](gate-ignores-announced-expiry.md)
 - [A gate under way missed the withdrawal of an erasure](gate-misses-withdrawal.md)
 - [A gate passed after another table's archive was reported absent](gate-outlives-absent-archive.md)
 - [A gate released a last copy after an audit had reported the loss](gate-outlives-other-tables-loss.md)
 - [A gate under way passed on tests that the ledger knew to be outdated](gate-passes-on-outdated-tests.md)
 - [The gate's time grew with shards times archive files](gate-time-grows-with-shards.md)
+- [A gate missed a dead key in the other archive on which it relied](gate-trusts-keys-of-another-home.md) (**left open**)
 - [A served source passed beside a shard that had a real copy](gateway-passes-in-a-batch.md)
 - [A gateway to another job's released files passed under `separate-copy`](gateway-to-released-files-on-assumption.md)
 - [A gateway was missed if its files had come by `tar`](gateway-whole-second-files.md)
