@@ -329,6 +329,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [The second of two erasures closed before it had begun](second-erasure-closes-without-selector.md)
 - [A selector stayed after one failed deletion](selector-outlives-failed-deletion.md)
 - [A shared erasure named one job, and counted the rows of all](shared-erasure-names-one-job.md)
+- [Erased rows passed where the upgrade had not seen a withdrawal](shelved-acts-hide-withdrawal.md) (**left open**)
 - [Tables in sibling folders shared an erasure, and months at the top did not](sibling-tables-share-erasure.md)
 - [Some erased rows passed as late ones](some-erased-rows-pass-as-late-ones.md)
 - [An old count of deletable files let the last copy of lost rows go](stale-count-frees-lost-rows.md)

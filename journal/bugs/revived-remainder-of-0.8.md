@@ -19,6 +19,6 @@ A backup with the tenant's first rows then passed its audit, under 0.8.0 and aft
 **Cost.** In such a job, a top-up that was verified before an erasure and is still unreleased at the upgrade can fail its audit until `erase --gone --shards`.
 We had the random operator's clones upgrade from the old rule after each step, in sequences that were built around this case. With [both rules](withdrawal-drops-nested-erasure.md) of the upgrade, 7 of 41 failed a sound audit, each beside an unreleased top-up, and none passed wrongly.
 
-**Left.** A snapshot or bundle that an earlier build of format 12 wrote after such a withdrawal stays unmarked. No release is such a build.
+**Left.** A snapshot or bundle that an earlier build of format 12 wrote after such a withdrawal stays unmarked. [Every audit now looks for that](shelved-acts-hide-withdrawal.md).
 
 **Test.** `FormerErasuresTest.theRowsOfAClosedOneFailTheAuditAlthoughAnEarlierOneWasWithdrawn`.

@@ -13,6 +13,6 @@ An earlier state has lost that remainder for good. So the upgrade outdates every
 
 **Cost.** The acts do not say whether the erasures overlapped, so some such shards need an acceptance without cause.
 
-**Left.** The order is not seen if the acts have been shelved, which takes 32 later erasures.
+**Left.** The upgrade does not see the order if the acts have been shelved. [Every audit now reads them](shelved-acts-hide-withdrawal.md).
 
 **Tests.** `RandomOperatorMovesTest.whatTheHuntFoundStaysFixed` and `FormerErasuresTest.aShardFromWhichAWithdrawalHasDroppedAThirdErasureNeedsAnAcceptance`.

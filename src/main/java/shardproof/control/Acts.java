@@ -164,7 +164,8 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
                                 .distinct()
                                 .toList(),
                         records.stream().allMatch(each -> each.exact() == null)));
-        return commit(caller, request, name, act).warning(warnings);
+        return commit(caller, request, name, rule.sparesOthers() ? act.asSparing() : act)
+                .warning(warnings);
     }
 
     /** Does what follows the entry of an act that ends erasures. Every repeat does it too, since the first request may have been cut off. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import shardproof.certificate.ActRecord;
+import shardproof.certificate.BadEvidenceException;
 
 /**
  * An operator's decision that the archive owes less.
@@ -14,6 +15,7 @@ import shardproof.certificate.ActRecord;
  * @param verdicts for a waiver, the SHA-256 of each certificate's statement for which it holds
  * @param statement what the service signs
  * @param keptUntil for a retirement that ends no obligation, the day until which their rows are still owed
+ * @param sparing for a withdrawal of erasures, whether it is known to have left all others in force; see {@link FormerWithdrawals}
  */
 public record Act(
         String id,
@@ -25,7 +27,8 @@ public record Act(
         List<String> obligations,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> verdicts,
         String statement,
-        @Nullable LocalDate keptUntil) {
+        @Nullable LocalDate keptUntil,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean sparing) {
 
     public Act {
         Objects.requireNonNull(id);
@@ -34,9 +37,38 @@ public record Act(
         verdicts = List.copyOf(Objects.requireNonNullElse(verdicts, List.of()));
     }
 
+    /** One that is not {@code sparing}. */
+    public Act(
+            String id,
+            Type type,
+            String job,
+            String by,
+            String at,
+            String reason,
+            List<String> obligations,
+            List<String> verdicts,
+            String statement,
+            @Nullable LocalDate keptUntil) {
+        this(id, type, job, by, at, reason, obligations, verdicts, statement, keptUntil, false);
+    }
+
+    /** What its statement says. */
+    public ActRecord record() {
+        try {
+            return ActRecord.parse(statement);
+        } catch (BadEvidenceException e) {
+            throw new IllegalStateException("an act in the ledger cannot be read", e);
+        }
+    }
+
+    public Act asSparing() {
+        return new Act(id, type, job, by, at, reason, obligations, verdicts, statement, keptUntil, true);
+    }
+
     /** The same act with the day and the statement of this record. */
     public Act stating(ActRecord record) {
-        return new Act(id, type, job, by, at, reason, obligations, verdicts, record.statement(), record.keptUntil());
+        return new Act(
+                id, type, job, by, at, reason, obligations, verdicts, record.statement(), record.keptUntil(), sparing);
     }
 
     /** What the operator has decided. */

@@ -98,6 +98,9 @@ public final class AuditRule {
                         unproved.isEmpty() ? null : unproved(unproved),
                         facts.unaccounted(),
                         rows.erased() == OwedRows.Erased.UNTOLD ? untold(rows.shard()) : null,
+                        rows.erased() == OwedRows.Erased.MAYBE_OWED
+                                ? new Refusal(Code.UNACCOUNTED, maybeOwed(rows))
+                                : null,
                         expiry(rows.shard(), facts),
                         alias)
                 .filter(Objects::nonNull)
@@ -226,6 +229,12 @@ public final class AuditRule {
                         + ActAdvice.accept(List.of(shard)));
     }
 
+    private static String maybeOwed(OwedRows rows) {
+        return "the withdrawal of an erasure from before 0.9.0 may have made the rows of another erasure owed again."
+                + " Check that no erased row is back and no other is missing, and then run "
+                + ActAdvice.accept(List.of(rows.shard()));
+    }
+
     private static Refusal withoutDigest(Obligation release) {
         return new Refusal(
                 Code.RELEASED_TERMS_DIFFER,
@@ -242,7 +251,8 @@ public final class AuditRule {
                 ? "the archive no longer holds exactly the released rows of the obligation " + lost.id()
                 : "the archive holds all released rows, but also rows or values that no verdict covers";
         return finding + ": "
-                + (rows.changedFiles().isEmpty() ? NO_FILE_CHANGED : rows.changedFiles() + KEEP_LATER_ROWS);
+                + (rows.changedFiles().isEmpty() ? NO_FILE_CHANGED : rows.changedFiles() + KEEP_LATER_ROWS)
+                + (rows.erased() == OwedRows.Erased.MAYBE_OWED ? ". Note that " + maybeOwed(rows) : "");
     }
 
     /** A {@code keptUntil} that has passed ends no obligation, but it lets every later day pass. */

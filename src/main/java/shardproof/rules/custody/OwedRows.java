@@ -1,5 +1,6 @@
 package shardproof.rules.custody;
 
+import com.google.common.collect.Comparators;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,8 @@ public record OwedRows(
         GONE,
         /** The shard has late rows, and nothing tells them from those. */
         UNTOLD,
+        /** The records themselves may have some, after {@link FormerWithdrawals}. */
+        MAYBE_OWED,
         BACK
     }
 
@@ -70,6 +73,20 @@ public record OwedRows(
 
     public OwedRows withChangedFiles(String names) {
         return new OwedRows(shard, open, proved, whole, archiveRows, names, misread, erasing, erased);
+    }
+
+    /** The same, unless it knows worse of the erased rows. */
+    public OwedRows atBest(Erased other) {
+        return new OwedRows(
+                shard,
+                open,
+                proved,
+                whole,
+                archiveRows,
+                changedFiles,
+                misread,
+                erasing,
+                Comparators.max(erased, other));
     }
 
     private boolean isWhole() {

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import shardproof.reconcile.Digest;
@@ -26,7 +27,7 @@ public final class RevivedRemainders {
                 ? former.outdating(former.shards().stream()
                         .flatMap(shard -> mayHaveDroppedErasure(former, shard)
                                 ? former.lineage(former.open(shard)).stream()
-                                : doubted(former, shard))
+                                : doubted(former, shard, _ -> true))
                         .map(Provable::id)
                         .collect(Collectors.toSet()))
                 : former;
@@ -63,7 +64,8 @@ public final class RevivedRemainders {
         return false;
     }
 
-    private static Stream<Heir> doubted(Custody custody, int shard) {
+    /** Those of the {@code chosen} remainders for which the last of them does not vouch. */
+    static Stream<Heir> doubted(Custody custody, int shard, Predicate<Heir> chosen) {
         List<Provable> records = custody.lineage(custody.open(shard));
         // The closing of an erasure marks the obligation whose rows it has taken, and that mark stays.
         if (records.stream().noneMatch(custody::isOutdated)) {
@@ -71,6 +73,7 @@ public final class RevivedRemainders {
         }
         List<Heir> remainders = custody.heirs().stream()
                 .filter(heir -> heir.remainder() != null && records.contains(heir))
+                .filter(chosen)
                 .toList();
         if (remainders.isEmpty()) {
             return Stream.empty();

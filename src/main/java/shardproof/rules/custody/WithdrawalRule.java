@@ -73,6 +73,13 @@ public record WithdrawalRule(List<Custody> custodies) {
                                 + " may free the same rows. Withdraw them together: " + ActAdvice.withdraw(all));
     }
 
+    /** Whether a withdrawal would be {@link Act#sparing}. */
+    public boolean sparesOthers() {
+        return custodies.stream()
+                .flatMap(custody -> custody.erasures().stream())
+                .allMatch(open -> open.selector().list() != null);
+    }
+
     /** Names the twins that have closed, and so stand whatever becomes of these. */
     public List<String> warnings(List<String> ids) {
         return withTwins(ids).stream()

@@ -333,6 +333,7 @@ final class Acceptance {
         return found.open().stream()
                 .filter(owed -> !found.proved().contains(owed.id())
                         || doubted.contains(owed.id())
+                        || found.erased() == OwedRows.Erased.MAYBE_OWED
                         || (hasFurtherRows && takers.contains(owed)));
     }
 

@@ -68,6 +68,10 @@ public final class ArchiveProofs {
      * @param proofs what the ledger learns by it, if this is the job's own archive
      */
     public record Found(OwedRows rows, Set<ScanStage.ArchiveNode> nodes, Proofs proofs) {
+        private Found atBest(OwedRows.Erased erased) {
+            return new Found(rows.atBest(erased), nodes, proofs);
+        }
+
         private boolean agreesWith(Found other) {
             return rows.proved().equals(other.rows.proved()) && rows.differs() == other.rows.differs();
         }
@@ -242,11 +246,18 @@ public final class ArchiveProofs {
                                             compared.get(shard),
                                             returned.getOrDefault(shard, OwedRows.Erased.GONE))));
                 })
-                .thenApply(all -> {
-                    Map<Integer, Found> byShard = new HashMap<>();
-                    all.forEach(found -> byShard.put(found.rows().shard(), found));
-                    return byShard;
-                });
+                .thenCompose(all -> new RevivedRows(sides, archive, erasures)
+                        .among(
+                                all,
+                                found -> found.rows().shard(),
+                                found -> found.rows().whole())
+                        .thenApply(revived -> {
+                            Map<Integer, Found> byShard = new HashMap<>();
+                            all.forEach(found -> byShard.put(
+                                    found.rows().shard(),
+                                    found.atBest(revived.getOrDefault(found, OwedRows.Erased.GONE))));
+                            return byShard;
+                        }));
     }
 
     private Prover.@Nullable Proof wholeOf(int shard, Prover wholes, ScannedSums known) {

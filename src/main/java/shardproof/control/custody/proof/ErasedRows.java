@@ -134,10 +134,13 @@ public final class ErasedRows {
                     var known = new ScannedSums(job, readings, compared);
                     return search(any, known).thenCompose(found -> search(bases, known));
                 })
-                .thenCompose(done -> Futures.each(
+                .thenCompose(done -> withoutRevived(
                         Stream.concat(any.proofs().stream(), bases.proofs().stream())
                                 .distinct()
                                 .toList(),
+                        unfit))
+                .thenCompose(proofs -> Futures.each(
+                        proofs,
                         proof -> catchUp(proof).thenApply(picked -> {
                             if (picked.isEmpty()) {
                                 unfit.add(proof);
@@ -186,6 +189,18 @@ public final class ErasedRows {
     private CompletableFuture<Void> search(Prover prover, ScannedSums known) {
         prover.byDigest(known::gives);
         return prover.byReading(files, Prover.Picks.BOTH, readings::own, known.sums());
+    }
+
+    /** A remainder of such a record would vouch for its erased rows, so their proofs become {@code unfit}. */
+    private CompletableFuture<List<Prover.Proof>> withoutRevived(List<Prover.Proof> proofs, Set<Prover.Proof> unfit) {
+        return new RevivedRows(sides, archive, open)
+                .among(proofs, proof -> proof.by().shard(), Prover.Proof::by)
+                .thenApply(revived -> {
+                    unfit.addAll(revived.keySet());
+                    return proofs.stream()
+                            .filter(proof -> !unfit.contains(proof))
+                            .toList();
+                });
     }
 
     /** A top-up with uncompared rows gets one, which lacks them. */

@@ -1,5 +1,7 @@
 package shardproof.control.custody.proof;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
@@ -58,15 +60,23 @@ public final class ListCheck {
 
     /** By shard, what has become of the rows of closed erasures. */
     CompletableFuture<Map<Integer, OwedRows.Erased>> returns(List<Integer> shards) {
+        return listedReturns(shards)
+                .thenApply(listed -> Maps.toMap(shards, shard -> {
+                    OwedRows.Erased found = requireNonNull(listed.get(shard));
+                    return found == OwedRows.Erased.GONE && !unlistedIn(shard).isEmpty()
+                            ? OwedRows.Erased.UNTOLD
+                            : found;
+                }));
+    }
+
+    /** The same only for the rows that have been listed. */
+    CompletableFuture<Map<Integer, OwedRows.Erased>> listedReturns(List<Integer> shards) {
         return closedIn(shards)
                 .thenApply(closed -> Maps.toMap(shards, shard -> {
                     if (!closed.changeOf(shard).by().isEmpty()) {
                         return OwedRows.Erased.BACK;
                     }
-                    return lostIn(shard, closed).findAny().isPresent()
-                                    || !unlistedIn(shard).isEmpty()
-                            ? OwedRows.Erased.UNTOLD
-                            : OwedRows.Erased.GONE;
+                    return lostIn(shard, closed).findAny().isPresent() ? OwedRows.Erased.UNTOLD : OwedRows.Erased.GONE;
                 }));
     }
 

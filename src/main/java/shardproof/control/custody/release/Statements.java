@@ -85,11 +85,7 @@ public final class Statements {
 
     /** What an act's statement says. */
     public static ActRecord record(Act act) {
-        try {
-            return ActRecord.parse(act.statement());
-        } catch (BadEvidenceException e) {
-            throw new IllegalStateException("an act in the ledger cannot be read", e);
-        }
+        return act.record();
     }
 
     public static SigningKey signingKey(Ledger ledger) {

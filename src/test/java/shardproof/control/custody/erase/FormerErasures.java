@@ -32,32 +32,38 @@ record FormerErasures(Path saved, Path scratch) {
                 site.audit();
             });
         }
-        stories.tell("withdrawn", true, site -> {
-            String mistaken = site.erase(1);
-            site.putLate(2);
-            site.gate(true, null);
-            site.delete("source");
-            site.erase(2);
-            site.delete("archive/2-");
-            site.audit();
-            site.withdraw(mistaken);
-        });
-        stories.tell("nested", true, site -> {
-            String mistaken = site.erase(1);
-            var rows = new Selection(List.of("workspace"), List.of(List.of("2"), List.of("5")), null, List.of());
-            String wider = site.service
-                    .call(new Request.Erase(site.job(), "both", rows, false, List.of(), false, Map.of()))
-                    .act()
-                    .id();
-            site.erase(2);
-            site.delete("archive/2-");
-            site.withdraw(mistaken);
-            site.audit();
-            site.withdraw(wider);
-        });
+        stories.tell("withdrawn", true, FormerErasures::withdrawn);
+        stories.tell("nested", true, FormerErasures::nested);
     }
 
-    private void tell(String name, boolean release, Consumer<MemorySite> story) throws IOException {
+    /** An erasure is withdrawn after a top-up, and after another has closed. */
+    static void withdrawn(MemorySite site) {
+        String mistaken = site.erase(1);
+        site.putLate(2);
+        site.gate(true, null);
+        site.delete("source");
+        site.erase(2);
+        site.delete("archive/2-");
+        site.audit();
+        site.withdraw(mistaken);
+    }
+
+    /** Two erasures are withdrawn, and the second had all rows of a third. */
+    static void nested(MemorySite site) {
+        String mistaken = site.erase(1);
+        var rows = new Selection(List.of("workspace"), List.of(List.of("2"), List.of("5")), null, List.of());
+        String wider = site.service
+                .call(new Request.Erase(site.job(), "both", rows, false, List.of(), false, Map.of()))
+                .act()
+                .id();
+        site.erase(2);
+        site.delete("archive/2-");
+        site.withdraw(mistaken);
+        site.audit();
+        site.withdraw(wider);
+    }
+
+    void tell(String name, boolean release, Consumer<MemorySite> story) throws IOException {
         try (var site = new MemorySite(scratch.resolve(name), null)) {
             for (String side : List.of("source", "archive")) {
                 site.put(side, 1, 2, 5);
