@@ -3,7 +3,7 @@
 ## The problem
 
 [Cutting the manual](room-for-new-features.md) to 25,000 words had left sentences that only their author could follow, such as "A deletion by name also takes an overwritten file, or an archive behind a link".
-A model read every page before 0.9.0, and rewrote about 170 passages. It also compared the pages with the commands' help texts, and searched the sources for each option and field that they name. No person has tried the result.
+A model read every page before 0.9.0, and rewrote about 190 passages. It also compared the pages with the commands' help texts, and searched the sources for each option and field that they name. No person has tried the result.
 
 ## The private words
 
