@@ -51,6 +51,21 @@ So the order of a store can cost requests, but changes no result.
 Sixteen lanes take the batches in turn. Before each request, and each local deletion, a lane checks that no other has stopped and that
 the script has not been killed.
 
+## A write between the listing and the deletion
+
+Under `unique: false`, equal bytes that are written again are late rows, and have the released ETag. Amazon's, and IBM's for Ceph, are the manuals that we read.
+
+| Option | Outcome |
+|---|---|
+| The ETag as a condition | It stays, and stops other bytes wherever the store honours it. |
+| The time as a condition | Amazon documents it only for directory buckets, and Ceph documents it too. The script sends it, and if a store rejects the request, lists the rest again and deletes without it. No server here honours it, so only a stand-in for the CLI tests it. |
+| Delete the released version by its id | It is atomic, but deletes for good, which takes away the undo that versioning gives. It also uncovers any older version, and Object Lock refuses it. |
+| **Delete as before, then list the versions** | A marker that hides any but the released version is removed again, and the script stops. This closes the gap in every bucket with versioning, on MinIO too. It costs one more listing for each page. |
+| Copy the object onto itself first, to give it an ETag of its own | The copy can overwrite the late write just as the deletion can. |
+| **Delete each page as soon as it is listed** | A batch used to be deleted after its last page, and each page costs a start of the AWS CLI. The gap is now one such start. |
+
+Without versioning or the time as a condition, the late write and its deletion leave the bucket as the deletion alone would, and every answer is the same.
+
 ## What a tester measured
 
 A tester (a model) timed the script of 0.8.0, the first one with lanes, and today's. The S3 mock took 50 ms for a request, and a second more for a batch's deletion.
@@ -79,6 +94,6 @@ The tester also tried these on real releases:
 
 ## What is left
 
-A write between the last look and the deletion is still lost on a disk or on MinIO. Shards that lie more than a page apart cost a request each, and those of one batch are listed in turn. The script holds the list of local files in memory.
+A write between the last look and the deletion is still lost on a disk, and on MinIO without versioning. Other buckets without versioning lose it only if its bytes are equal. A script that is killed between a deletion and its look at the versions leaves a late version hidden. Shards that lie more than a page apart cost a request each, and those of one batch are listed in turn. The script holds the list of local files in memory.
 
 The tests are `SwappedSourceTest` and `GuardedDeletionTest`.

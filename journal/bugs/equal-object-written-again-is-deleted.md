@@ -7,6 +7,6 @@ A small export of twins can well have the very bytes of the last one.
 
 **Cause.** To `verify`, an object's version is its ETag and its time. The list had only the ETag. Local files already had their inode and time.
 
-**Fix.** The list has `lastModified`, and the script compares it to the second in the listing that it makes anyway. The deletion's own condition is still the ETag alone, so equal bytes that arrive between those two requests are lost.
+**Fix.** The list has `lastModified`, and the script compares it to the second in the listing that it makes anyway. Equal bytes can still arrive between those two requests. [They are kept](../deleting-the-very-files.md#a-write-between-the-listing-and-the-deletion) if the bucket has versioning, or takes the time as a condition.
 
-**Test.** `GuardedDeletionTest.equalBytesThatWereWrittenAgainStay`.
+**Test.** `GuardedDeletionTest.equalBytesThatWereWrittenAgainStay`, `versioningKeepsEqualBytesThatArriveAfterTheListing` and `theTimeIsAConditionUnlessTheStoreRejectsIt`.

@@ -54,6 +54,29 @@ class GuardedDeletionTest {
             delete-released list
             """;
 
+    private static final String BUCKET = """
+            IFS=/ read -r _ _ bucket prefix <<< "$TOP"
+            """;
+
+    /** Lists the objects {@code $NAME} and {@code b} as a release would. The first can be written again, once. */
+    private static final String TWO_OBJECTS = """
+            mkdir source; echo rows | tee "source/$NAME" > source/b
+            aws s3 sync --quiet source "$TOP"
+            aws s3api list-objects-v2 --bucket "$bucket" --prefix "$prefix" | jq -c --arg top "s3://$bucket/" \\
+              '.Contents[] | {path: ($top + .Key), etag: .ETag, lastModified: .LastModified, at: [env.AWS_ENDPOINT_URL]}' > list
+            write_again() {
+              if grep -q '/a' "$lane/request" && mkdir once 2> /dev/null; then
+                sleep 1; command aws s3 cp --quiet "source/$NAME" "$TOP$NAME"
+              fi
+            }
+            """;
+
+    private static final String DELETE_AND_SHOW = """
+            export -f aws write_again
+            delete-released list || echo stopped
+            command aws s3api list-objects-v2 --bucket "$bucket" --prefix "$prefix" | jq -r '.Contents[]?.Key / "/" | last'
+            """;
+
     @TempDir
     Path root;
 
@@ -187,6 +210,50 @@ class GuardedDeletionTest {
                             .out()
                             .lines())
                     .containsExactly("stopped", "1");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, a", "false, a", "true, a\tb"})
+    void versioningKeepsEqualBytesThatArriveAfterTheListing(boolean minio, String name) throws Exception {
+        try (S3Server server = minio ? S3Server.minio() : S3Server.seaweedFs()) {
+            Map<String, String> environment = environmentOf(server);
+            environment.put("NAME", name);
+            assertThat(Manual.bash(BUCKET + """
+                            aws s3api put-bucket-versioning --bucket "$bucket" --versioning-configuration Status=Enabled
+                            aws s3 cp --quiet - "${TOP}b" <<< older
+                            """ + TWO_OBJECTS + """
+                            aws() { [[ $2 != delete-object* ]] || write_again; command aws "$@"; }
+                            """ + DELETE_AND_SHOW, root, environment)
+                            .expect(0)
+                            .out()
+                            .lines())
+                    .containsExactly("stopped", name);
+        }
+    }
+
+    /** No server of these tests knows that condition, so the CLI's wrapper answers for one that does, or that rejects it. */
+    @ParameterizedTest
+    @CsvSource({
+        "'write_again; jq \"{Errors: .Delete.Objects}\" \"$request\"', stopped a",
+        "'write_again; return 254', stopped a",
+        "'return 254', ''"
+    })
+    void theTimeIsAConditionUnlessTheStoreRejectsIt(String answer, String left) throws Exception {
+        try (S3Server server = S3Server.minio()) {
+            Map<String, String> environment = environmentOf(server);
+            environment.put("NAME", "a");
+            assertThat(Manual.bash(BUCKET + TWO_OBJECTS + """
+                            aws() {
+                              local request=${4:-}; request=${request#file://}
+                              if [[ $2 == delete-objects ]] && grep -q LastModifiedTime "$request"; then %s; else command aws "$@"; fi
+                            }
+                            """.formatted(answer) + DELETE_AND_SHOW, root, environment)
+                            .expect(0)
+                            .out()
+                            .strip()
+                            .replace('\n', ' '))
+                    .isEqualTo(left);
         }
     }
 
