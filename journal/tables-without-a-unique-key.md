@@ -63,10 +63,37 @@ all source files that no open obligation covers, must be a record that stands in
 even the same bytes written again are late. Comparing counts would be simpler, but an open erasure can make an old base as large as the newest.
 
 Certificates and checks count like releases, since somebody may delete on them. So a new export after a `certificate` needs a `withdraw` first. A blank
-refuses too, and so does another job's release in the same archive and range.
+refuses too, and so do [other jobs' obligations](#several-jobs-on-one-archive).
 
 An erasure's list knew a row by its key and the selecting columns. With the tenant as the key, every later row of that tenant would have been an erased
 row that came back. It now takes all columns that are not redacted. Only exact twins are then confused, and they are refused.
+
+## Several jobs on one archive
+
+A verdict gives each archive row of its shard to one of the job's own rows. If another job owes a row there, both count on one copy, which is sound only if both mean the very same row.
+The first test looked only for other jobs' releases, and only until the shard had one itself. [Twins passed](bugs/twins-pass-on-another-jobs-copy.md) in each order that it left out.
+
+| Option | Why it lost, or won |
+|---|---|
+| Refuse beside any open obligation of another job | It stops a migration, the job that goes on after it, and the real job after a trial. |
+| Compare the two jobs' counts | It needs equal shards and ranges, and an erasure can make an old base as large as a new one. |
+| Prove the other job's digest in the archive less the late rows | It is exact, but each job has its own hash key, so both sides would be read again for each other job. It would still refuse a trial of the same files. |
+| **Refuse unless the ledger shows that both mean the same rows** (`SharedCopyRule`) | It reads nothing, so the gate can repeat it whenever an obligation arrives. |
+
+The ledger shows that in three ways: both jobs had the same source files, this job's source is the other's archive, or the other's first export was this job's archive.
+The same files do not count after a release if this job names a database, since the table may have taken twins beside an unchanged export.
+
+| The other job's obligation | Outcome |
+|---|---|
+| Certificate, check or release, before or after this job's own | It binds, if either job has `unique: false`. |
+| A blank after a restore | It binds until that shard is verified or the blank is withdrawn. |
+| Withdrawn, or ended by `forget` | It binds nothing, since nothing was deleted on it. |
+| Retired | It binds nothing. The copy that is left stands for the late row, and the retired one need not survive. |
+| In another range, or in another shard under the same rule | It binds nothing. |
+| In this archive under another name | The gate asks a worker where both folders really lie, and refuses. |
+| In another archive | The gate proves it there if this job compares its columns, since that archive may have been moved here. A waiver answers this. Other obligations are proved as last copies anyway. |
+
+Two cases are left, which [nothing can tell](what-nothing-can-tell.md) from sound ones: a job of which the ledger knows nothing, and twins that are put into the folder of a former archive.
 
 ## Late rows in PostgreSQL
 
@@ -102,7 +129,9 @@ It is a weak net. With the restore's fix taken out, one sequence of 20 failed, a
 ## What remains
 
 - Once a released row is deleted from a table, the other rows of its slice count as late. A slice's checksum cannot say which rows are old, and a record of each row would grow with the table.
-- Another job's certificate does not count as a release, unlike the job's own. Nor does another job's release, once the shard has one itself.
+- Once one of two jobs has taken late rows after a migration, the other takes none. A migration whose source is the old archive under another name is refused once its first release has moved the rows.
+- Two jobs that cut the same files into other shards or pages do not count as having the same files, so the first one's certificates must be withdrawn.
+- An audit proves each job's rows by itself. If two archives with equal rows are merged into one job's folder, only the other job's `verify --moved` refuses.
 - A late row that `erase --gone` has accepted is owed, so its own source cannot be released without a second copy.
 - If the table is the source, late rows in a released slice are refused. An export of them alone passes.
 - An audit cannot pick owed rows by their keys from a file that was compacted with late rows of the same keys. It fails until those are verified as a top-up.

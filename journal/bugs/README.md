@@ -124,6 +124,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [An audit of a job without shards ran out of memory](tally-of-every-key.md)
 - [Engines guessed a folder's text to be a number](text-folder-read-as-number.md)
 - [After a restore, twins of a lost top-up passed on its copies](twins-of-a-lost-top-up-pass.md)
+- [Late twins passed on the copy that another job owed](twins-pass-on-another-jobs-copy.md)
 - [A stopped replica passed for a primary](unseen-replica-is-released.md)
 - [An upgrade or a new column blocked a half-deleted table](upgrade-blocks-half-deleted-xml-table.md)
 - [Archive rows were released in a folder that a column's value made hidden](value-folder-hidden.md)

@@ -7,8 +7,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
-import shardproof.job.Job;
-import shardproof.job.Locations;
 import shardproof.reconcile.Digest;
 import shardproof.rules.Decision;
 import shardproof.rules.Release;
@@ -25,7 +23,7 @@ import shardproof.rules.TopUp;
  * @param terms those of the job, like {@code hashKey}
  */
 public record SecondCopyRule(Custody custody, Terms terms, String hashKey) {
-    private static final String WHY =
+    static final String WHY =
             "Under `unique: false`, a late row that equals an owed one needs a second copy in the archive";
 
     /** Whether the rule can refuse anything of this job. */
@@ -107,26 +105,6 @@ public record SecondCopyRule(Custody custody, Terms terms, String hashKey) {
                                                 .id()))));
     }
 
-    /** Null unless another job may have released the archive's rows, which the shard's own obligations do not show. */
-    public @Nullable Refusal unseenRelease(Job job, int shard, List<Custody> all) {
-        String folder = Locations.topFolder(job.archivePath());
-        return all.stream()
-                .filter(_ -> !custody.isReleased(shard))
-                .flatMap(other -> other.open().stream())
-                .filter(owed -> isRelease(owed) && !owed.job().equals(job.name()) && binds(owed))
-                .filter(owed -> Locations.overlap(folder, owed.home().folder())
-                        // Rows that this job has brought here from their first archive are its own.
-                        && job.sources().stream().noneMatch(source -> holds(source, owed))
-                        && !Scopes.areDisjoint(job, shard, owed))
-                .findFirst()
-                .map(
-                        owed -> new Refusal(
-                                Code.UNACCOUNTED,
-                                "the archive may hold the rows of " + ObligationText.describe(owed) + ". " + WHY
-                                        + ", so verify late rows under that job, or give this one a range that leaves its rows out"))
-                .orElse(null);
-    }
-
     /** The certified rows that no release has yet licensed in the shard's table. */
     public static Digest unlicensedRows(ShardState shard, Decision.Source certified) {
         Decision.Source licensed = Streams.findLast(shard.releases().stream()
@@ -157,15 +135,13 @@ public record SecondCopyRule(Custody custody, Terms terms, String hashKey) {
                                 .formatted(table, others.count(), unlicensed.count(), WHY));
     }
 
-    private boolean binds(Obligation owed) {
-        return (terms.keysRepeat() || owed.terms().keysRepeat()) && !Digest.EMPTY.equals(owed.digest());
+    /** Whether a job with this setting has to keep the obligation's rows apart from equal ones. */
+    static boolean binds(boolean keysRepeat, Obligation owed) {
+        return (keysRepeat || owed.terms().keysRepeat()) && !Digest.EMPTY.equals(owed.digest());
     }
 
-    private static boolean holds(Job.Source source, Obligation owed) {
-        return source.path() != null
-                && Locations.overlap(
-                        Locations.topFolder(source.path()),
-                        Locations.topFolder(owed.terms().archivePath()));
+    private boolean binds(Obligation owed) {
+        return binds(terms.keysRepeat(), owed);
     }
 
     private static boolean isRelease(Obligation owed) {

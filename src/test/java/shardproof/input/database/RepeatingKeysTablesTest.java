@@ -77,6 +77,18 @@ class RepeatingKeysTablesTest extends OnNotes {
     }
 
     @Test
+    void anotherJobDoesNotLicenseTwinsOnTheReleasedExport() throws Exception {
+        describe(EXPORT);
+        verifyAndRelease("delete").expect(0);
+        runScript(0);
+        admin.execute("INSERT INTO views " + ALL);
+
+        Files.writeString(jobFile, Files.readString(jobFile).replace("name: views", "name: other"));
+
+        assertThat(verifyAndRelease("delete").expect(3).out()).contains("second copy");
+    }
+
+    @Test
     void theGuardNoticesAPairThatHasChanged() throws Exception {
         describe(EXPORT);
         verifyAndRelease("delete").expect(0);

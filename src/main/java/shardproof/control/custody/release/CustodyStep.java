@@ -56,6 +56,7 @@ final class CustodyStep {
     private final SourceFolderIds folders;
     private final HomeMoves moves;
     private final LastCopyStep lastCopies;
+    private final SharedCopyStep sharedCopies;
     private final LossStep losses;
     private final StaleLists lists;
     private final DatabaseStep databases;
@@ -81,6 +82,7 @@ final class CustodyStep {
         folders = new SourceFolderIds(candidates);
         moves = new HomeMoves(candidates);
         lastCopies = new LastCopyStep(candidates, moves);
+        sharedCopies = new SharedCopyStep(candidates);
         losses = new LossStep(candidates, databases);
         lists = new StaleLists(candidates, tables);
     }
@@ -131,7 +133,8 @@ final class CustodyStep {
                                 candidates.shards(),
                                 new ClearedFileStep(candidates)
                                         .inspect(covering)
-                                        .thenCompose(done -> lastCopies.inspect(owing, open)))));
+                                        .thenCompose(done -> lastCopies.inspect(owing, open))
+                                        .thenCompose(done -> sharedCopies.inspect(owing, untested)))));
     }
 
     /** Finds the obligations that a release of these shards moves. It may read the whole archive, so it comes before the listing. */
@@ -224,7 +227,7 @@ final class CustodyStep {
         return now.dueSince(
                 tested,
                 Locations.topFolder(session.job.archivePath()),
-                id -> lastCopies.reliesOnHomeOf(id) || moves.reliesOnHomeOf(id));
+                id -> lastCopies.reliesOnHomeOf(id) || moves.reliesOnHomeOf(id) || sharedCopies.reliesOnHomeOf(id));
     }
 
     /** Comes after every other fact, since a run or a gate can outlast a recovery, whose ledger would lack this record. */

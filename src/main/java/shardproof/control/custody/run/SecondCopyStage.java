@@ -20,16 +20,21 @@ import shardproof.reconcile.Digest;
 import shardproof.rules.Judge;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.SecondCopyRule;
+import shardproof.rules.custody.SharedCopyRule;
 
-/** Gathers the facts for the {@link SecondCopyRule}, for the shards that are about to pass on a source that was read. */
+/** Gathers the facts for the {@link SecondCopyRule} and the {@link SharedCopyRule}, for the shards that are about to pass. */
 record SecondCopyStage(ScanStage sides) {
     /** Replaces those of the comparisons, all of which have ended, that the rule refuses. */
     CompletableFuture<?> apply(Map<Integer, CompletableFuture<ShardComparison>> compared, List<Integer> judged) {
         if (!rule().applies(sides.session().ledger.custodies())) {
             return Futures.done();
         }
+        JobState job = sides.listing().state();
+        var shared = new SharedCopyRule(
+                job.job(), job.custody(), sides.session().ledger.custodies());
         return Futures.each(judged, shard -> {
             CompletableFuture<ShardComparison> reviewed = requireNonNull(compared.get(shard))
+                    .thenApply(found -> requireOwnCopies(found, shared))
                     .thenCompose(found -> mayPass(found.facts()) ? review(found) : completedFuture(found));
             compared.put(shard, reviewed);
             return reviewed.handle((_, _) -> shard);
@@ -38,6 +43,20 @@ record SecondCopyStage(ScanStage sides) {
 
     private static boolean mayPass(Judge.Facts facts) {
         return facts.released() == null && facts.faults().isEmpty() && (!facts.differs() || facts.topUp() != null);
+    }
+
+    /** A released shard has passed this test already, unless its rows are about to move into this archive. */
+    private ShardComparison requireOwnCopies(ShardComparison found, SharedCopyRule rule) {
+        JobState job = sides.listing().state();
+        boolean moving = found.facts().released() != null
+                && !job.custody().open(found.shard()).stream().allMatch(rule::isInArchive);
+        if (!job.temporary() && (moving || mayPass(found.facts()))) {
+            require(rule.rivals(found.shard(), found.basis().source(), rule::isInArchive)
+                    .findFirst()
+                    .map(SharedCopyRule::refusal)
+                    .orElse(null));
+        }
+        return found;
     }
 
     private SecondCopyRule rule() {
@@ -60,9 +79,6 @@ record SecondCopyStage(ScanStage sides) {
         JobState job = sides.listing().state();
         int shard = found.shard();
         Digest archive = found.facts().comparison().archive();
-        if (archive.count() > 0) {
-            require(rule.unseenRelease(session.job, shard, session.ledger.custodies()));
-        }
         List<Obligation> owed = rule.ofOtherFiles(shard, found.basis().source());
         if (owed.isEmpty()) {
             return completedFuture(found);

@@ -1,0 +1,221 @@
+package shardproof.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** Two jobs never count on one archived copy of equal rows. Each file has one row. */
+@Tag("slow")
+class SharedCopiesTest {
+    private static final String REPEATING = "unique: false";
+
+    @TempDir
+    private Path root;
+
+    private SqlSite site;
+
+    @BeforeEach
+    void archiveOneRow() throws Exception {
+        site = new SqlSite(root);
+        write("arc/first", 1);
+        write("j/first", 1);
+        write("k/twin", 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"certificate, false, false", "check, false, true", "certificate, true, false"})
+    void aCertificateBindsOtherJobsUntilItIsWithdrawn(String gate, boolean firstUnique, boolean secondUnique)
+            throws Exception {
+        Path first = job("j", "j", "arc", "unique: " + firstUnique);
+        site.run("verify", first).expect(0);
+        site.run("certificate", first, "--shards", 0, "--out", root.resolve("out"))
+                .expect(0);
+        if (gate.equals("check")) {
+            site.run("withdraw", first, "--shards", 0, "--reason", "a trial").expect(0);
+            site.run("check", root.resolve("out"), "--shards", 0).expect(0);
+        }
+        Path second = job("k", "k", "arc", "unique: " + secondUnique);
+
+        assertRefused(second);
+
+        site.run("withdraw", first, "--shards", 0, "--reason", "a trial").expect(0);
+        release(second);
+    }
+
+    @Test
+    void theGateStopsAVerdictThatCameBeforeTheOtherJobsRelease() throws Exception {
+        Path second = job("k", "k", "arc", REPEATING);
+        site.run("verify", second).expect(0);
+        Path first = job("j", "j", "arc", REPEATING);
+        release(first);
+
+        assertStopped(second);
+
+        site.run("retire", first, "--shards", 0, "--reason", "not needed").expect(0);
+        release(second);
+    }
+
+    @Test
+    void jobsWhoseRangesFollowEachOtherTakeLateRowsAndOneAcrossThemDoesNot() throws Exception {
+        release(job("j", "j", "arc", range(0, 5)));
+        write("arc/second", 7);
+        write("k/twin", 7);
+        release(job("k", "k", "arc", range(5, 9)));
+        write("arc/late", 1);
+        write("j/late", 1);
+        release(job("j", "j", "arc", range(0, 5)));
+
+        write("k/twin", 7);
+
+        assertRefused(job("across", "k", "arc", range(3, 9)));
+    }
+
+    @Test
+    void aTrialOfTheSameFilesStopsNeitherTheReleaseNorItsTopUp() throws Exception {
+        Path trial = job("trial", "j", "arc", REPEATING);
+        site.run("verify", trial).expect(0);
+        site.run("certificate", trial, "--shard", 0).expect(0);
+        release(job("j", "j", "arc", REPEATING));
+        write("arc/late", 1);
+        write("j/late", 1);
+        release(job("j", "j", "arc", REPEATING));
+
+        write("j/twins", 1);
+
+        assertRefused(trial);
+    }
+
+    @Test
+    void aForgottenTrialBindsNothing() throws Exception {
+        Path trial = job("j", "j", "arc", REPEATING);
+        site.run("verify", trial).expect(0);
+        site.run("certificate", trial, "--shard", 0).expect(0);
+
+        site.run("forget", trial).expect(0);
+
+        release(job("k", "k", "arc", REPEATING));
+    }
+
+    @Test
+    void aRestoredJobMayHaveLostARelease() throws Exception {
+        Path first = job("j", "j", "arc", REPEATING);
+        site.run("verify", first).expect(0);
+        site.run("certificate", first, "--shard", 0).expect(0);
+        String secret = "--passphrase-file=" + Files.writeString(root.resolve("secret"), "a passphrase that is long");
+        site.run("bundle", first, "--out", root.resolve("bundle"), secret).expect(0);
+        release(first);
+        Files.move(root.resolve("state"), root.resolve("lost"));
+
+        site.run("restore", "--bundle", root.resolve("bundle"), secret).expect(0);
+        JsonNode owed = site.run("status", first, "--json").json().at("/shards/0/obligations");
+        String certificate = owed.valueStream()
+                .filter(each -> each.path("kind").asString().equals("certificate"))
+                .findFirst()
+                .orElseThrow()
+                .path("id")
+                .asString();
+        site.run("withdraw", "--id", certificate, "--reason", "not used").expect(0);
+
+        assertRefused(job("k", "k", "arc", REPEATING));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void afterAMigrationEitherJobTakesLateRowsAndTheOtherNotTheirTwins(boolean byTheMigration) throws Exception {
+        release(job("j", "j", "arc", REPEATING));
+        write("new/first", 1);
+        Path migration = job("m", "arc", "new", REPEATING);
+        release(migration);
+        Path original = job("j", "j", "new", REPEATING);
+        write("new/late", 2);
+        write(byTheMigration ? "arc/late" : "j/late", 2);
+        release(byTheMigration ? migration : original);
+
+        write(byTheMigration ? "j/twin" : "arc/twin", 2);
+
+        assertRefused(byTheMigration ? original : migration);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anotherNameForTheArchiveFreesNoTwin(boolean linked) throws Exception {
+        release(job("j", "j", "arc", REPEATING));
+        Files.move(root.resolve("arc"), root.resolve("new"));
+        if (linked) {
+            Files.createSymbolicLink(root.resolve("arc"), root.resolve("new"));
+        }
+        Path second = job("k", "k", "new", REPEATING);
+        site.run("verify", second);
+
+        assertStopped(second);
+
+        assertThat(site.run("verify", second, "--release", "--shards", 0, "--waive", "unrelated")
+                                .exitCode()
+                        == 0)
+                .isEqualTo(!linked);
+    }
+
+    @Test
+    void equalRowsPassInTwoArchivesWhichCannotThenBecomeOne() throws Exception {
+        release(job("j", "j", "arc", REPEATING));
+        write("new/first", 1);
+        release(job("k", "k", "new", REPEATING));
+
+        assertRefused(job("j", "j", "new", REPEATING), "--moved");
+    }
+
+    private void assertRefused(Object... arguments) {
+        Result result = site.run(Stream.concat(Stream.of("verify", "--json"), Stream.of(arguments))
+                .toArray());
+        JsonNode shard = result.json().at("/shards/0");
+        assertThat(shard.path("code").asString()).as(result::toString).isEqualTo("unaccounted");
+        assertThat(shard.path("reason").asString()).contains("second copy");
+    }
+
+    private void assertStopped(Path job) {
+        Result gate = site.run("verify", job, "--release", "--shards", 0);
+        assertThat(gate.exitCode()).as(gate::out).isNotZero();
+        assertThat(gate.out() + gate.err()).contains("unaccounted", "second copy");
+    }
+
+    private static String range(int from, int before) {
+        return REPEATING + "\nrange: {column: id, from: %d, before: %d}".formatted(from, before);
+    }
+
+    private void write(String file, int id) throws Exception {
+        site.write(file + ".parquet", "SELECT " + id + " AS id");
+    }
+
+    private Path job(String name, String source, String archive, String more) throws IOException {
+        return Files.writeString(root.resolve(name + ".yaml"), """
+                name: %s
+                columns: {id: int}
+                key: [id]
+                source: {path: %s/, rows: 1}
+                archive: {path: %s/}
+                %s
+                """.formatted(name, source, archive, more));
+    }
+
+    /** Releases the shard, and deletes its files. */
+    private void release(Path job) throws IOException {
+        Path out = Files.createTempDirectory(root, "evidence");
+        site.run("verify", job, "--release", "--shards", 0, "--out", out).expect(0);
+        for (String file :
+                Splitter.on('\0').omitEmptyStrings().split(Files.readString(out.resolve("shard-0.files0")))) {
+            Files.delete(Path.of(file));
+        }
+    }
+}
