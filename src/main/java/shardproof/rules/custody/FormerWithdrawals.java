@@ -118,7 +118,7 @@ public final class FormerWithdrawals {
                 .filter(each -> placeOf(each.getKey()) < place
                         && placeOf(each.getValue().id()) >= place)
                 .map(Map.Entry::getKey)
-                .sorted(Comparator.comparing(this::placeOf))
+                .sorted(Comparator.comparingInt(this::placeOf))
                 .toList();
         if (beside.size() < 2) {
             return Need.NOTHING;
