@@ -93,6 +93,8 @@ The same files do not count after a release if this job names a database, since 
 | In this archive under another name | The gate asks a worker where both folders really lie, and refuses. |
 | In another archive | The gate proves it there if this job compares its columns, since that archive may have been moved here. A waiver answers this. Other obligations are proved as last copies anyway. |
 
+Equal rows may pass in two archives, which could later be merged into one copy. So a job's owed rows are not audited in, and do not move to, an archive in which another job's obligation binds them.
+
 Two cases are left, which [nothing can tell](what-nothing-can-tell.md) from sound ones: a job of which the ledger knows nothing, and twins that are put into the folder of a former archive.
 
 ## Late rows in PostgreSQL
@@ -126,12 +128,14 @@ and [the script that deletes from S3](bugs/equal-object-written-again-is-deleted
 `RandomTwinsTest` then played 50 sequences of 20 steps with three different rows: top-ups, twins, half-deleted sources, compactions, losses, erasures, acceptances and restores. No release or audit passed without a copy of each released row.
 It is a weak net. With the restore's fix taken out, one sequence of 20 failed, and none at all until the test also removed the account's checkpoints. It does not look for wrong refusals.
 
+A later trial ran the real program on MinIO, with a plain archive and with a Delta table: a missing twin, a release, late twins under two job names, a top-up, an export that was written again before
+its deletion, a compaction, and the loss of one of six equal rows. Each answer was right. The plain archive needed `assume: [separate-copy]`, since its late file had the very bytes of the export.
+
 ## What remains
 
 - Once a released row is deleted from a table, the other rows of its slice count as late. A slice's checksum cannot say which rows are old, and a record of each row would grow with the table.
 - Once one of two jobs has taken late rows after a migration, the other takes none. A migration whose source is the old archive under another name is refused once its first release has moved the rows.
 - Two jobs that cut the same files into other shards or pages do not count as having the same files, so the first one's certificates must be withdrawn.
-- An audit proves each job's rows by itself. If two archives with equal rows are merged into one job's folder, only the other job's `verify --moved` refuses.
 - A late row that `erase --gone` has accepted is owed, so its own source cannot be released without a second copy.
 - If the table is the source, late rows in a released slice are refused. An export of them alone passes.
 - An audit cannot pick owed rows by their keys from a file that was compacted with late rows of the same keys. It fails until those are verified as a top-up.

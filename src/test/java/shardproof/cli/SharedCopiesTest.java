@@ -167,13 +167,25 @@ class SharedCopiesTest {
                 .isEqualTo(!linked);
     }
 
-    @Test
-    void equalRowsPassInTwoArchivesWhichCannotThenBecomeOne() throws Exception {
-        release(job("j", "j", "arc", REPEATING));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void equalRowsPassInTwoArchivesWhichCannotThenBecomeOne(boolean released) throws Exception {
+        Path first = job("j", "j", "arc", REPEATING);
+        if (released) {
+            release(first);
+        } else {
+            site.run("verify", first).expect(0);
+            site.run("certificate", first, "--shard", 0).expect(0);
+            Files.delete(root.resolve("j/first.parquet"));
+        }
         write("new/first", 1);
         release(job("k", "k", "new", REPEATING));
 
-        assertRefused(job("j", "j", "new", REPEATING), "--moved");
+        Path merged = job("j", "j", "new", REPEATING);
+
+        assertThat(site.run("audit", merged).expect(3).out()).contains("second copy");
+        assertRefused(merged, "--moved");
+        assertThat(site.run("audit", merged).expect(3).out()).contains("second copy");
     }
 
     private void assertRefused(Object... arguments) {

@@ -80,6 +80,24 @@ public final class SharedCopyRule {
                 .filter(owed -> !isOfOwnFiles(owed, shard, source));
     }
 
+    /** Null unless a rival's home is the job's archive. */
+    public @Nullable Refusal ofSource(int shard, Decision.Source source) {
+        return rivals(shard, source, this::isInArchive)
+                .findFirst()
+                .map(SharedCopyRule::refusal)
+                .orElse(null);
+    }
+
+    /** The same for the shard's owed rows, if they were last found in another archive. Two archives may have become one since. */
+    public @Nullable Refusal ofMovedRows(int shard) {
+        return own.open(shard).stream()
+                .filter(owed -> !isInArchive(owed))
+                .flatMap(owed -> Stream.ofNullable(sourceOf(owed)))
+                .flatMap(source -> Stream.ofNullable(ofSource(shard, source)))
+                .findFirst()
+                .orElse(null);
+    }
+
     /** For a rival whose home is the job's archive. */
     public static Refusal refusal(Obligation rival) {
         return new Refusal(
@@ -146,6 +164,7 @@ public final class SharedCopyRule {
     /** After a release, a table can hold twins of the rows of an unchanged export. Only the job of that release can tell. */
     private boolean isOfOwnFiles(Obligation owed, int shard, Decision.Source source) {
         boolean tableAtStake = owed.kind() == Obligation.Kind.RELEASE
+                && shard < job.shardCount()
                 && job.sources().get(shard).database() != null;
         return (!tableAtStake && haveSameFiles(owed, source))
                 || own.open(shard).stream()

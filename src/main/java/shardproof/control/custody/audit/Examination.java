@@ -37,6 +37,7 @@ import shardproof.rules.custody.DoubtfulAct;
 import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.OwedRows;
 import shardproof.rules.custody.Proofs;
+import shardproof.rules.custody.SharedCopyRule;
 import shardproof.task.Result;
 
 /** What one round's archive has shown of the audited shards: their owed rows, and whether those will last. */
@@ -46,6 +47,7 @@ final class Examination {
     private final Map<Integer, ArchiveProofs.Found> found;
     private final Map<Integer, ReleaseRule.Expiring> expiring = new HashMap<>();
     private final Map<Integer, Refusal> aliases = new HashMap<>();
+    private final SharedCopyRule sharedCopies;
     private List<DoubtfulAct> doubtful = List.of();
     private @Nullable String untold;
     private TenantAudit tenants = TenantAudit.NONE;
@@ -54,6 +56,8 @@ final class Examination {
         this.sides = sides;
         this.proofs = proofs;
         this.found = found;
+        sharedCopies = new SharedCopyRule(
+                sides.session().job, custody(), sides.session().ledger.custodies());
     }
 
     /**
@@ -109,14 +113,14 @@ final class Examination {
         return all.isEmpty() ? null : Judge.summary(all);
     }
 
-    /** Why the shard may owe more than its records say. */
+    /** Why the shard may owe more than its records say, or its rows may be the copies that another job owes. */
     @Nullable
     Refusal doubt(int shard) {
         return doubtful.stream()
                 .filter(act -> act.concerns(shard))
                 .map(DoubtfulAct::refusal)
                 .findFirst()
-                .orElse(null);
+                .orElseGet(() -> sharedCopies.ofMovedRows(shard));
     }
 
     Stream<String> warnings() {

@@ -33,9 +33,13 @@ record SecondCopyStage(ScanStage sides) {
         var shared = new SharedCopyRule(
                 job.job(), job.custody(), sides.session().ledger.custodies());
         return Futures.each(judged, shard -> {
-            CompletableFuture<ShardComparison> reviewed = requireNonNull(compared.get(shard))
-                    .thenApply(found -> requireOwnCopies(found, shared))
-                    .thenCompose(found -> mayPass(found.facts()) ? review(found) : completedFuture(found));
+            // Owed rows would follow the job into this archive whatever its source shows.
+            Refusal merged = shared.ofMovedRows(shard);
+            CompletableFuture<ShardComparison> reviewed = merged != null
+                    ? CompletableFuture.failedFuture(TaskFailedException.finding(merged))
+                    : requireNonNull(compared.get(shard))
+                            .thenCompose(
+                                    found -> mayPass(found.facts()) ? review(found, shared) : completedFuture(found));
             compared.put(shard, reviewed);
             return reviewed.handle((_, _) -> shard);
         });
@@ -45,26 +49,16 @@ record SecondCopyStage(ScanStage sides) {
         return facts.released() == null && facts.faults().isEmpty() && (!facts.differs() || facts.topUp() != null);
     }
 
-    /** A released shard has passed this test already, unless its rows are about to move into this archive. */
-    private ShardComparison requireOwnCopies(ShardComparison found, SharedCopyRule rule) {
-        JobState job = sides.listing().state();
-        boolean moving = found.facts().released() != null
-                && !job.custody().open(found.shard()).stream().allMatch(rule::isInArchive);
-        if (!job.temporary() && (moving || mayPass(found.facts()))) {
-            require(rule.rivals(found.shard(), found.basis().source(), rule::isInArchive)
-                    .findFirst()
-                    .map(SharedCopyRule::refusal)
-                    .orElse(null));
-        }
-        return found;
-    }
-
     private SecondCopyRule rule() {
         JobState job = sides.listing().state();
         return new SecondCopyRule(job.custody(), job.terms(), job.context().hashKey());
     }
 
-    private CompletableFuture<ShardComparison> review(ShardComparison found) {
+    private CompletableFuture<ShardComparison> review(ShardComparison found, SharedCopyRule shared) {
+        // A temporary job passes no gate, and may be an older copy of a kept one.
+        if (!sides.listing().state().temporary()) {
+            require(shared.ofSource(found.shard(), found.basis().source()));
+        }
         SecondCopyRule rule = rule();
         CompletableFuture<Void> accounted = rule.mayLackRelease(found.shard())
                 ? new LaterFiles(sides)
