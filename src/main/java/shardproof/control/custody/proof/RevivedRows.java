@@ -48,7 +48,8 @@ record RevivedRows(ScanStage sides, ScanStage.Archive archive, OpenErasures eras
                                 .toList())
                         .thenApply(listed -> Maps.transformEntries(
                                 needs,
-                                (each, need) -> judge(need, requireNonNull(listed.get(shardOf.applyAsInt(each)))))))
+                                (each, need) -> judge(
+                                        requireNonNull(need), requireNonNull(listed.get(shardOf.applyAsInt(each)))))))
                 .thenApply(judged -> Maps.filterValues(judged, erased -> erased != Erased.GONE));
     }
 
