@@ -285,7 +285,7 @@ final class CustodyLedger {
                         .filter(job -> command.jobs().contains(job.job().name()))
                         .forEach(job -> job.custody.owed = job.owed().replacingErasures(command::applyTo));
             case ErasureCommand.CloseErasures command ->
-                command.ids().forEach(id -> changeAllBut(command.spared(), custody -> custody.closing(id)));
+                command.ids().forEach(id -> changeAllBut(command.spared(), custody -> command.applyTo(custody, id)));
             case ErasureCommand.ListErasure command ->
                 change(command.job(), custody -> custody.replacingErasures(command::applyTo));
             case ErasureCommand.FoldLists command ->

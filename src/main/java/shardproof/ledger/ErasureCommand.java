@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Amendments;
 import shardproof.rules.custody.ClosedLists;
+import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Doubt;
 import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.Heir;
@@ -83,13 +84,20 @@ public sealed interface ErasureCommand extends CustodyCommand {
      * Closes those of these erasures that are open.
      *
      * @param spared only in format 8: the names of the jobs for which they stay open
+     * @param keepsVerdicts whether {@link Custody#beforeClosing} applies. Earlier entries lack it.
      */
     @JsonTypeName("CloseErasures")
     record CloseErasures(
             List<String> ids,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> spared) implements ErasureCommand {
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> spared,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsVerdicts)
+            implements ErasureCommand {
         public CloseErasures {
             spared = List.copyOf(requireNonNullElse(spared, List.of()));
+        }
+
+        Custody applyTo(Custody custody, String id) {
+            return (keepsVerdicts ? custody.beforeClosing(id) : custody).closing(id);
         }
     }
 

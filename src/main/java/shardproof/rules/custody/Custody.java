@@ -606,6 +606,13 @@ public final class Custody {
                 : new Custody(stored.with(stored.obligations, RemainderRule.afterAccepting(this, ids))).outdating(ids);
     }
 
+    /** Keeps the verdicts admitted that an erasure would outdate although it has taken none of their rows. */
+    public Custody beforeClosing(String erasure) {
+        return erasure(erasure) == null
+                ? this
+                : new Custody(stored.with(stored.obligations, RemainderRule.beforeClosing(this, erasure)));
+    }
+
     /** The erasure's remainders stand for good, and those that they supersede go. */
     public Custody closing(String erasure) {
         Erasure open = erasure(erasure);

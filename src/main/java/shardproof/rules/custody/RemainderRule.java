@@ -20,6 +20,33 @@ import shardproof.reconcile.Digest;
 final class RemainderRule {
     private RemainderRule() {}
 
+    /**
+     * A verdict may hold both a remainder and what the erasure leaves of that, which are the same rows. It lets go of the first, since
+     * pruning would hand it on to that one's parent, whose erased rows it would then seem to have.
+     */
+    static List<Heir> beforeClosing(Custody custody, String erasure) {
+        return custody.heirs().stream()
+                .map(heir -> heir.remainder() != null
+                        ? heir
+                        : heir.standingFor(Sets.filter(heir.of(), id -> !holdsTwice(custody, heir, id, erasure))))
+                .toList();
+    }
+
+    private static boolean holdsTwice(Custody custody, Heir verdict, String id, String erasure) {
+        if (!(custody.provable(id) instanceof Heir held) || held.remainder() == null || restsOn(held, erasure)) {
+            return false;
+        }
+        Set<String> both = Sets.union(Remainder.of(held).erasures(), Set.of(erasure));
+        List<Heir> left = custody.heirsOf(held).stream()
+                .filter(heir -> heir.remainder() != null)
+                .toList();
+        return !left.isEmpty()
+                && left.stream()
+                        .allMatch(heir -> heir.hasRowsOf(held)
+                                && Remainder.of(heir).erasures().equals(both)
+                                && verdict.of().contains(heir.id()));
+    }
+
     static List<Heir> afterClosing(Custody custody, Erasure erasure) {
         return custody.heirs().stream()
                 .map(heir -> restsOn(heir, erasure.id())

@@ -149,6 +149,8 @@ class RandomOperatorMovesTest {
             an acceptance of a whole shard loses its tally | START 6 26, ACCEPT 0 48, TOP_UP 2 95, LOOK 1 107, MEND 0 43
             a withdrawal after an acceptance forgets another tenant's verified row | TOP_UP 10 3, TOP_UP 0 58, ERASE 10 72, ACCEPT 2 53, WITHDRAW 5 103
             an audit before a restore deletes the values of an open erasure | TOP_UP 1 0, LOOK 0 21, PUT_BACK 0 82, MEND 0 8, TOP_UP 4 115, TOP_UP 3 3, ERASE 0 115, MEND 4 30, ROLL_BACK 8 22
+            an erasure that takes no row of a shard outdates its top-up | START 2 114, ERASE 0 47, ERASE 6 72, ERASE 0 58, CARRY_OUT 3 106, TOP_UP 0 90
+            a home keeps its former names while the source differs | START 7 8, MIGRATE 5 64, ERASE 4 38, REWRITE 4 15, MIGRATE 10 24
             """)
     void whatTheHuntFoundStaysFixed(String name, String moves) {
         assertThat(failure(moves)).as(name).isNull();
@@ -224,6 +226,35 @@ class RandomOperatorMovesTest {
     void aTopUpOutlastsAWithdrawal() {
         assertThat(failure("TOP_UP 4 97, ERASE 4 75, ERASE 6 23, TOP_UP 6 58, WITHDRAW 0 43"))
                 .isNull();
+    }
+
+    @Test
+    @KnownBug("an erasure outdates a verdict whose late row is absent when it closes")
+    void aVerifiedLateRowMayReturnAfterAnErasureHasClosed() {
+        assertThat(
+                        failure(
+                                "START 3 44, ERASE 8 89, MIGRATE 1 0, TOP_UP 2 83, ERASE 0 100, TOP_UP 2 83, TOP_UP 0 26, PUT_BACK 3 85, ERASE 4 106"))
+                .isNull();
+    }
+
+    @Test
+    @KnownBug("after a migration into other units, a check gets no remainder beside that of a later verdict")
+    void aMigratedCheckIsProvedWithoutTheRowsOfALaterVerdict() {
+        assertThat(failure("TOP_UP 0 103, TOP_UP 0 98, MIGRATE 10 43, ERASE 0 11"))
+                .isNull();
+    }
+
+    @Test
+    @KnownBug("a late row is not admitted if its verdict also had rows whose loss was accepted")
+    void aLateRowOfAWholeExportStaysAdmittedBesideAnAcceptedLoss() {
+        assertThat(failure("MIGRATE 5 57, ACCEPT 6 36, MEND 2 71, TOP_UP 8 73, ACCEPT 2 119"))
+                .isNull();
+    }
+
+    @Test
+    @KnownBug("a job lists another job's rows that only its own units select, and a redaction of those is refused")
+    void aRedactionIsRecordedBesideAnErasureOfOtherUnits() {
+        assertThat(failure("START 1 93, ERASE 5 106, ERASE 8 69")).isNull();
     }
 
     @Test

@@ -114,7 +114,7 @@ record ErasureLog(Session session) {
                 open().filter(erasure -> erasures.contains(erasure.id())).toList();
         return open.isEmpty()
                 ? Futures.done()
-                : append(new ErasureCommand.CloseErasures(erasures, List.of()))
+                : append(new ErasureCommand.CloseErasures(erasures, List.of(), true))
                         .thenCompose(closed -> Futures.inTurn(
                                 open.stream()
                                         .flatMap(each -> Stream.ofNullable(

@@ -37,6 +37,7 @@ import shardproof.rules.custody.Proofs;
 import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.Remainder;
 import shardproof.rules.custody.SurplusRule;
+import shardproof.rules.custody.TopUpRule;
 import shardproof.task.ProofTask;
 import shardproof.workstore.EvidenceStore;
 
@@ -162,6 +163,7 @@ public final class HeirSearch {
                         record -> SourceProofs.isReadAsThen(job, record)
                                 && ProofRule.hasRest(
                                         record, sidesOf.apply(record).rest()))
+                .thenCompose(tried -> byLaterFiles(prover, sources, sidesOf))
                 .thenCompose(tried -> compareRules(prover.missing()))
                 .thenCompose(compared -> prover.byUnchangedFiles(
                         archived, record -> isWithin(record) && ProofRule.readsAsHome(job, record)))
@@ -184,6 +186,41 @@ public final class HeirSearch {
                     // An open erasure may be withdrawn, so the rows themselves are the better proof.
                     prover.byDigest(HeirSearch::isEmpty);
                 });
+    }
+
+    /**
+     * The rows that an open erasure has yet to take differ between two top-ups, so neither holds the other. But if the first one's source
+     * files are unchanged, the second has compared all that the erasure leaves of it.
+     */
+    private CompletableFuture<Void> byLaterFiles(
+            Prover prover, ScannedFiles sources, Function<Provable, EqualSides> sidesOf) {
+        Map<Provable, List<Heir>> left = Maps.filterValues(
+                Maps.toMap(
+                        prover.missing().stream()
+                                .filter(record -> TopUpRule.partsOf(record) != null)
+                                .toList(),
+                        record -> comparedRemainders(record, sidesOf.apply(record))),
+                remainders -> !remainders.isEmpty());
+        return sources.unchanged(List.copyOf(left.keySet()))
+                .thenAccept(ids -> left.forEach((record, remainders) -> {
+                    if (ids.contains(record.id())) {
+                        prover.byDigest(remainders::contains);
+                    }
+                }));
+    }
+
+    /** Those that exceed the record's source files by just what the verdict has compared beyond its own. */
+    private List<Heir> comparedRemainders(Provable record, EqualSides equal) {
+        TopUp topUp = equal.topUp();
+        if (topUp == null || !SourceProofs.isReadAsThen(job, record)) {
+            return List.of();
+        }
+        Digest rest = topUp.base().plus(topUp.later()).minus(equal.comparison().source());
+        Digest rows = requireNonNull(record.basis()).source().rows().plus(rest);
+        return custody.heirsOf(record).stream()
+                .filter(heir -> heir.remainder() != null
+                        && ProofRule.gives(heir, state.terms(), state.context().hashKey(), rows))
+                .toList();
     }
 
     /** {@code unerased} has the records that were found without the help of an open erasure. */

@@ -116,11 +116,10 @@ final class ProofStage {
         return byShard;
     }
 
-    /** Owed rows follow their archive even while the shard's source differs from it. */
+    /** Owed rows follow their archive, and its names and units, even while the shard's source differs from it. */
     private boolean hasAnotherHome(int shard) {
         return !job.temporary()
-                && job.custody().open(shard).stream()
-                        .anyMatch(owed -> !owed.home().hasFolderOf(job.home(null)));
+                && job.custody().open(shard).stream().anyMatch(owed -> !ProofRule.readsAsHome(job.job(), owed));
     }
 
     private Proofs of(Decision decision) {

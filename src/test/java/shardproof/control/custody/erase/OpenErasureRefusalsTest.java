@@ -29,7 +29,6 @@ class OpenErasureRefusalsTest extends OnErasures {
     }
 
     @Test
-    @KnownBug("a late row's certificate is not found again once an erasure has begun before the next top-up")
     void aCertifiedLateRowOutlastsAnErasureThatBeginsAfterIt() throws Exception {
         releaseAll();
         erase(tenants(3));
@@ -46,6 +45,23 @@ class OpenErasureRefusalsTest extends OnErasures {
         site.delete(archive(3));
 
         assertThat(new Auditor(site).findings()).isEqualTo(PASSED);
+    }
+
+    @Test
+    void itIsNotFoundInATopUpThatLacksIt() throws Exception {
+        releaseAll();
+        erase(tenants(3));
+        writeLate(0, 4);
+        site.verify();
+        site.certificate(0);
+        site.delete("source");
+        site.delete("archive/workspace=0");
+        site.write(archive(0), Row.all(0));
+        site.write(archive(3), Row.range(3, 2, 3));
+        writeLate(0, 5);
+        site.verify();
+
+        assertThat(new Auditor(site).findings()).isNotEqualTo(PASSED);
     }
 
     @Test
