@@ -128,17 +128,26 @@ public record Selector(
         selection.selectsBy().stream()
                 .filter(name -> !selection.redacted().contains(name))
                 .forEach(identity::add);
+        boolean byPlace = !CsvDialect.fieldsOf(job.archiveSettings()).isEmpty();
         List<String> only = List.of(job.name());
         return new Selector(
                 new Selection(List.copyOf(identity), List.of(), null, selection.set()),
                 read,
                 mayLack,
-                side,
+                byPlace ? side.withCsv(job.archiveSettings().csv()) : side,
                 "",
                 only,
-                isReadByName(job) ? List.of() : only,
+                listSharers(job, byPlace),
                 Maps.filterValues(folders, folder -> !Locations.overlap(folder, topFolderOf(job))),
                 byRange);
+    }
+
+    /** The {@link #sharing} of a job's list. Where files have no header, the other jobs need it to find the list's fields by their places. */
+    private List<String> listSharers(Job job, boolean byPlace) {
+        boolean ofFirstFiles = sharing.contains(job.name()) || named.indexOf(job.name()) == 0;
+        Stream<String> others = Stream.concat(named.stream().limit(1), sharing.stream())
+                .filter(other -> byPlace && ofFirstFiles && !other.equals(job.name()));
+        return Stream.concat(Stream.of(job.name()).filter(_ -> !isReadByName(job)), others).toList();
     }
 
     /**
@@ -146,11 +155,12 @@ public record Selector(
      * the archive of another of the erasure's jobs has its own list, and equal keys there are those of other rows.
      */
     public boolean findsIn(Job job, List<String> names) {
+        Selector local = withFieldsOf(job);
         return named.contains(job.name())
                 || (!folders.containsKey(job.name())
                         && folders.values().stream().noneMatch(topFolderOf(job)::startsWith)
                         && names.stream()
-                                .allMatch(name -> counterpart(column(name), job).isPresent()));
+                                .allMatch(name -> local.counterpart(column(name), job).isPresent()));
     }
 
     /**

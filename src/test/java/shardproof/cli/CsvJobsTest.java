@@ -1,6 +1,5 @@
 package shardproof.cli;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.common.Json;
-import shardproof.common.KnownBug;
 import shardproof.format.csv.CsvFiles;
 import tools.jackson.databind.JsonNode;
 
@@ -314,7 +312,6 @@ class CsvJobsTest {
     }
 
     @Test
-    @KnownBug("a list of erased rows goes by names, which two jobs can give to different fields")
     void anErasureClosesAlthoughAnotherJobSwapsTheKeysName() throws IOException {
         String bare = ", csv: {header: false}";
         for (String folder : List.of("src", "twin", "arc")) {
@@ -332,12 +329,15 @@ class CsvJobsTest {
         site.run("verify", site.job(), "--release", "--shards", 0);
         site.run("verify", twin, "--release", "--shards", 0);
         write("left.csv", "id\n1\n");
-        checkState(site.run("erase", site.job(), "--match", root.resolve("left.csv"), "--reason", "asked")
-                        .exitCode()
-                == 0);
+        site.run("erase", site.job(), "--match", root.resolve("left.csv"), "--reason", "asked").expect(0);
         write("arc/a.csv", "2,1\n");
 
-        assertThat(site.run("audit", "--all").out()).doesNotContain("rows left to erase: 1");
+        assertThat(site.run("audit", "--all").expect(0).out()).doesNotContain("rows left to erase: 1");
+        for (String wrong : List.of("1,2\n", "1,2\n2,1\n", "")) {
+            write("arc/a.csv", wrong);
+            site.run("audit", site.job()).expect(1);
+            site.run("audit", twin).expect(1);
+        }
     }
 
     @Test
