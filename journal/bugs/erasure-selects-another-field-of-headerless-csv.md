@@ -8,6 +8,8 @@
 
 **Fix.** `Selector` translates its names by their places into the fields of a job that shares the files.
 
-**Cost.** Lists of erased rows still go by names. If two jobs swap the name of a key column, a list can take a second row for an erased one. Audits still fail on its loss, but the erasure stays open.
+Lists of erased rows at first still went by names. If two jobs swapped the name of a key column, a list took a second row for an erased one, and the erasure stayed open. A list now keeps its job's fields, and the jobs that shared its files.
 
-**Test.** `CsvJobsTest.anErasureSelectsTheSameFieldUnderAnotherJobsNames`.
+**Cost.** A job that is added after the erasure still reads its lists by names.
+
+**Test.** `CsvJobsTest.anErasureSelectsTheSameFieldUnderAnotherJobsNames`, and `CsvJobsTest.anErasureClosesAlthoughAnotherJobSwapsTheKeysName`.

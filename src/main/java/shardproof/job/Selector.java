@@ -147,7 +147,8 @@ public record Selector(
         boolean ofFirstFiles = sharing.contains(job.name()) || named.indexOf(job.name()) == 0;
         Stream<String> others = Stream.concat(named.stream().limit(1), sharing.stream())
                 .filter(other -> byPlace && ofFirstFiles && !other.equals(job.name()));
-        return Stream.concat(Stream.of(job.name()).filter(_ -> !isReadByName(job)), others).toList();
+        return Stream.concat(Stream.of(job.name()).filter(_ -> !isReadByName(job)), others)
+                .toList();
     }
 
     /**
@@ -160,7 +161,8 @@ public record Selector(
                 || (!folders.containsKey(job.name())
                         && folders.values().stream().noneMatch(topFolderOf(job)::startsWith)
                         && names.stream()
-                                .allMatch(name -> local.counterpart(column(name), job).isPresent()));
+                                .allMatch(name ->
+                                        local.counterpart(column(name), job).isPresent()));
     }
 
     /**

@@ -329,7 +329,8 @@ class CsvJobsTest {
         site.run("verify", site.job(), "--release", "--shards", 0);
         site.run("verify", twin, "--release", "--shards", 0);
         write("left.csv", "id\n1\n");
-        site.run("erase", site.job(), "--match", root.resolve("left.csv"), "--reason", "asked").expect(0);
+        site.run("erase", site.job(), "--match", root.resolve("left.csv"), "--reason", "asked")
+                .expect(0);
         write("arc/a.csv", "2,1\n");
 
         assertThat(site.run("audit", "--all").expect(0).out()).doesNotContain("rows left to erase: 1");
