@@ -332,6 +332,7 @@ public sealed interface Request<R> {
      *     no deletion
      * @param places as in {@link Verify}
      * @param waive why the caller gives up whatever the job does not compare, even if an obligation owes it
+     * @param risks the only ones that the waiver answers, as refusals name them. Without any it answers one kind of risk.
      * @param sql with {@code release}, the script to write for each shard's table. The receipt names it for a {@link ManifestNode}.
      * @param id random, and new for each command. A repeat under the same id goes on with the slices of a table that are read.
      */
@@ -343,35 +344,37 @@ public sealed interface Request<R> {
             boolean certificateOnly,
             @JsonInclude(NON_EMPTY) Map<String, Place> places,
             @Nullable String waive,
+            @JsonInclude(NON_EMPTY) List<String> risks,
             @Nullable ScriptOptions sql,
             @Nullable String id)
             implements Request<Reply.Checked> {
         public Check {
+            risks = requireNonNullElse(risks, List.of());
             places = requireNonNullElse(places, Map.of());
         }
 
         public Check(@Nullable Job job, List<Claim> claims, boolean release, boolean certificateOnly) {
-            this(job, claims, release, certificateOnly, Map.of(), null, null, null);
+            this(job, claims, release, certificateOnly, Map.of(), null, List.of(), null, null);
         }
 
         public Check withPlaces(Map<String, Place> own) {
-            return new Check(job, claims, release, certificateOnly, own, waive, sql, id);
+            return new Check(job, claims, release, certificateOnly, own, waive, risks, sql, id);
         }
 
         public Check withClaims(List<Claim> other) {
-            return new Check(job, other, release, certificateOnly, places, waive, sql, id);
+            return new Check(job, other, release, certificateOnly, places, waive, risks, sql, id);
         }
 
-        public Check withWaiver(@Nullable String reason) {
-            return new Check(job, claims, release, certificateOnly, places, reason, sql, id);
+        public Check withWaiver(@Nullable String reason, String... named) {
+            return new Check(job, claims, release, certificateOnly, places, reason, List.of(named), sql, id);
         }
 
         public Check withSql(@Nullable ScriptOptions script) {
-            return new Check(job, claims, release, certificateOnly, places, waive, script, id);
+            return new Check(job, claims, release, certificateOnly, places, waive, risks, script, id);
         }
 
         public Check withId(String other) {
-            return new Check(job, claims, release, certificateOnly, places, waive, sql, other);
+            return new Check(job, claims, release, certificateOnly, places, waive, risks, sql, other);
         }
 
         public Check(@Nullable Job job, List<Claim> claims, boolean release) {

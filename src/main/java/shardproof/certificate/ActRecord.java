@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     has, but not those that were altered, or replaced by late ones.
  * @param unproved those of the obligations that may have lost rows when {@code erase --gone} accepted them
  * @param jobs those in whose archives an erasure has looked for its rows
+ * @param risks the names of those that a waiver answers
  */
 public record ActRecord(
         String id,
@@ -35,7 +36,8 @@ public record ActRecord(
         @Nullable LocalDate keptUntil,
         @Nullable Boolean exact,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unproved,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> jobs) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> jobs,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> risks) {
     private static final Statement<ActRecord> STATEMENT = new Statement<>("act", ActRecord.class);
 
     public ActRecord {
@@ -43,6 +45,7 @@ public record ActRecord(
         columns = List.copyOf(columns);
         unproved = List.copyOf(requireNonNullElse(unproved, List.of()));
         jobs = List.copyOf(requireNonNullElse(jobs, List.of()));
+        risks = List.copyOf(requireNonNullElse(risks, List.of()));
     }
 
     /** As the record of an erasure in these jobs, whose rows may be only a lower bound. */
@@ -60,16 +63,25 @@ public record ActRecord(
                 keptUntil,
                 counted ? null : false,
                 unproved,
-                named);
+                named,
+                risks);
     }
 
     public ActRecord withKeptUntil(LocalDate day) {
-        return new ActRecord(id, job, by, at, act, reason, obligations, columns, rows, day, exact, unproved, jobs);
+        return new ActRecord(
+                id, job, by, at, act, reason, obligations, columns, rows, day, exact, unproved, jobs, risks);
     }
 
     /** As the record of an {@code erase --gone} that has found a difference. */
     public ActRecord accepting(List<String> losing) {
-        return new ActRecord(id, job, by, at, act, reason, obligations, columns, rows, keptUntil, false, losing, jobs);
+        return new ActRecord(
+                id, job, by, at, act, reason, obligations, columns, rows, keptUntil, false, losing, jobs, risks);
+    }
+
+    /** As the record of a waiver of these risks. */
+    public ActRecord waiving(List<String> names) {
+        return new ActRecord(
+                id, job, by, at, act, reason, obligations, columns, rows, keptUntil, exact, unproved, jobs, names);
     }
 
     /** The text that is signed. */

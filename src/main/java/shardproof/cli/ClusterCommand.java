@@ -14,6 +14,7 @@ import shardproof.cluster.ClusterFile;
 import shardproof.cluster.LocalCluster;
 import shardproof.common.BadInputException;
 import shardproof.log.raft.Recovery;
+import shardproof.rules.custody.ActAdvice;
 
 /** {@code cluster up} and {@code cluster down}. */
 @Command(
@@ -91,15 +92,11 @@ final class ClusterCommand {
                         .stripTrailing());
             }
             say("To use it:");
-            cluster.env().forEach((name, value) -> say("  export " + name + "=" + quoted(value)));
+            cluster.env().forEach((name, value) -> say("  export " + name + "=" + ActAdvice.quoted(value)));
             say("  ./shardproof verify JOB --server " + cluster.servers());
             say("Each of these addresses has a status page, which asks for the token in "
                     + LocalCluster.credentials(folder).of(Role.READER).folder().resolve("token"));
             return ExitCode.OK;
-        }
-
-        private static String quoted(String path) {
-            return path.matches("[\\w./-]+") ? path : "'" + path.replace("'", "'\\''") + "'";
         }
     }
 

@@ -62,8 +62,8 @@ final class VerifyCommand extends JobCommand {
         if (release && !scope.given()) {
             throw new BadInputException("--release is for good, so it needs the shards named: --shards SET");
         }
-        if ((folder != null || waive.reason != null) && !release) {
-            throw new BadInputException("--out and --waive go with --release");
+        if ((folder != null || waive.reason != null || waive.risks.length > 0) && !release) {
+            throw new BadInputException("--out, --waive and --risk go with --release");
         }
         ScriptOptions script = sql.script(folder);
         List<Integer> shards = scope.orAll(file.job());

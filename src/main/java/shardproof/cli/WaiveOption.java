@@ -13,7 +13,7 @@ import shardproof.cli.client.Connection;
 import shardproof.cli.output.Text;
 import shardproof.evidence.EvidenceFolder;
 
-/** The option by which an operator lets a source go that may hold the last copy of an owed column. */
+/** The options by which an operator lets a source go in spite of a risk, such as that it holds the last copy of an owed column. */
 final class WaiveOption {
     @Option(
             names = "--waive",
@@ -23,11 +23,17 @@ final class WaiveOption {
     @Nullable
     String reason;
 
+    @Option(
+            names = "--risk",
+            paramLabel = "NAME",
+            description = "Limit the waiver to this risk, as the refusal names it. Repeat the option for each.")
+    String[] risks = {};
+
     /** Asks the gate, and reports the waivers that it has recorded. Their records are saved in {@code folder}, if there is one. */
     List<Reply.Outcome> check(
             Subcommand command, Connection service, Request.Check request, @Nullable EvidenceFolder folder)
             throws IOException {
-        Reply.Checked checked = service.check(request.withWaiver(reason));
+        Reply.Checked checked = service.check(request.withWaiver(reason, risks));
         for (Reply.Acted waiver : checked.waivers()) {
             ActRecord act = requireNonNull(waiver.act());
             command.remark("Act " + act.id() + " is recorded: " + Text.act(act)

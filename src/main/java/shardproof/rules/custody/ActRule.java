@@ -133,6 +133,7 @@ public final class ActRule {
                 null,
                 null,
                 List.of(),
+                List.of(),
                 List.of());
         return new Act(
                 decree.id(),

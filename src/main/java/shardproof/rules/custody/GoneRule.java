@@ -53,8 +53,7 @@ public final class GoneRule {
         /** A further loss voids the verdict, and with it the waiver. A repeated release only adds an obligation. */
         public boolean isWaived(Custody custody, String certificate) {
             return releases.stream()
-                    .map(Obligation::id)
-                    .anyMatch(custody.waivers().namedFor(certificate));
+                    .anyMatch(custody.waivers().namedFor(certificate, Risk.Kind.ACCEPTED_LOSS, _ -> ""));
         }
 
         public Refusal refusal() {

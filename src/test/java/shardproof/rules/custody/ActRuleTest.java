@@ -110,6 +110,7 @@ class ActRuleTest {
                         null,
                         null,
                         List.of(),
+                        List.of(),
                         List.of()));
     }
 

@@ -3,15 +3,10 @@ package shardproof.control.custody.release;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.SetMultimap;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -30,7 +25,7 @@ import shardproof.manifest.Page;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
 import shardproof.rules.StolenKeyRule;
-import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.Risk;
 import shardproof.rules.custody.WaiverScope;
 import shardproof.task.Result;
 
@@ -43,11 +38,11 @@ final class Candidates {
     /** The job as it was when the check began. */
     final JobState before;
 
+    /** Takes the objections that a waiver could answer. */
+    final WaiverScope waiver;
+
     private final SortedMap<Integer, Decision.Basis> bases = new TreeMap<>();
     private final ListMultimap<Integer, Refusal> objections = ArrayListMultimap.create();
-    private final Map<Integer, Refusal> firstWaivable = new HashMap<>();
-    private final Map<Integer, WaiverScope> scopes = new HashMap<>();
-    private final SetMultimap<Integer, Obligation> waived = LinkedHashMultimap.create();
 
     Candidates(Session session, Request.Check request, String caller) {
         this.session = session;
@@ -58,12 +53,12 @@ final class Candidates {
                 .map(Request.Claim::shard)
                 .filter(shard -> isShard(shard) && before.shard(shard).verdict() == Verdict.VERIFIED)
                 .forEach(shard -> bases.put(shard, standing(shard)));
-        if (request.waive() == null) {
-            for (int shard : shards()) {
-                Refusal stolen = StolenKeyRule.ofGate(before.context().keyStolen(), before.shard(shard));
-                if (stolen != null) {
-                    objectUntilWaived(shard, stolen).addStolenKey();
-                }
+        waiver = new WaiverScope(
+                request.waive(), request.risks(), before.custody().waivers());
+        for (int shard : shards()) {
+            Refusal stolen = StolenKeyRule.ofGate(before.context().keyStolen(), before.shard(shard));
+            if (stolen != null) {
+                waiver.add(shard, new Risk(Risk.Kind.STOLEN_KEY, "", List.of(), List.of(), stolen));
             }
         }
     }
@@ -122,21 +117,6 @@ final class Candidates {
         }
     }
 
-    /** The same for an objection that a waiver would answer. The caller adds to the scope what that gives up. */
-    WaiverScope objectUntilWaived(int shard, Refusal refusal) {
-        firstWaivable.putIfAbsent(shard, refusal);
-        return scopes.computeIfAbsent(shard, _ -> new WaiverScope());
-    }
-
-    /** Has the caller's waiver for a shard name these obligations. */
-    void waive(int shard, Collection<Obligation> atRisk) {
-        waived.putAll(shard, atRisk);
-    }
-
-    Set<Obligation> waivedFor(Collection<Integer> shards) {
-        return shards.stream().flatMap(shard -> waived.get(shard).stream()).collect(ImmutableSet.toImmutableSet());
-    }
-
     void objectToAll(@Nullable Refusal refusal) {
         shards().forEach(shard -> object(shard, refusal));
     }
@@ -154,10 +134,7 @@ final class Candidates {
 
     /** Those that a waiver answers come last, since any other may stand for a step that has not looked at every risk. */
     List<Refusal> objections(int shard) {
-        return Stream.concat(
-                        objections.get(shard).stream(),
-                        Stream.ofNullable(firstWaivable.get(shard))
-                                .map(first -> requireNonNull(scopes.get(shard)).complete(first)))
+        return Stream.concat(objections.get(shard).stream(), Stream.ofNullable(waiver.refusal(shard)))
                 .toList();
     }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.HashMap;
@@ -40,6 +39,7 @@ import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Proofs;
+import shardproof.rules.custody.Risk;
 
 /**
  * Holds the candidates against every obligation in the ledger, and records an obligation for each that passes. Before that,
@@ -265,11 +265,8 @@ final class CustodyStep {
         String certificate = candidates.certificate(shard);
         return request.waive() != null
                 && !(custody.waivers().anyFor(certificate)
-                        && Stream.concat(
-                                        lastCopies.toName(shard),
-                                        candidates.waivedFor(List.of(shard)).stream()
-                                                .map(Obligation::id))
-                                .allMatch(custody.waivers().namedFor(certificate)));
+                        && candidates.waiver.risksOf(shard).stream()
+                                .allMatch(risk -> custody.waivers().cover(certificate, risk)));
     }
 
     private @Nullable Act waiver(List<Integer> shards, Command.Stamp stamp) {
@@ -279,8 +276,12 @@ final class CustodyStep {
         if (waived.isEmpty()) {
             return null;
         }
-        SetMultimap<Obligation, String> atRisk = lastCopies.atRisk(waived);
-        return ActRule.act(
+        List<Risk> risks = waived.stream()
+                .flatMap(shard -> candidates.waiver.risksOf(shard).stream())
+                .toList();
+        Map<String, Obligation> atRisk = new LinkedHashMap<>();
+        risks.forEach(risk -> risk.obligations().forEach(owed -> atRisk.put(owed.id(), owed)));
+        Act act = ActRule.act(
                 new ActRule.Decree(
                         session.environment.randomId(),
                         Act.Type.WAIVE,
@@ -288,13 +289,15 @@ final class CustodyStep {
                         stamp.by(),
                         stamp.at(),
                         requireNonNull(request.waive())),
-                Sets.union(atRisk.keySet(), candidates.waivedFor(waived)),
+                atRisk.values(),
                 Stream.concat(
-                                atRisk.values().stream(),
+                                risks.stream().flatMap(risk -> risk.columns().stream()),
                                 waived.stream()
                                         .flatMap(shard -> candidates.export(shard).settings().uncompared().stream()))
                         .toList(),
                 Lists.transform(waived, candidates::certificate));
+        return act.stating(Statements.record(act)
+                .waiving(risks.stream().map(Risk::name).distinct().toList()));
     }
 
     private Obligation.Kind kind() {

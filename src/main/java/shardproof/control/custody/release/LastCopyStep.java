@@ -3,15 +3,10 @@ package shardproof.control.custody.release;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Collections2;
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
-import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -22,7 +17,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import shardproof.common.Refusal;
 import shardproof.control.runtime.Futures;
 import shardproof.control.tasks.Session;
@@ -34,6 +28,7 @@ import shardproof.rules.custody.LastCopyRule;
 import shardproof.rules.custody.LastCopyRule.Owed;
 import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.Risk;
 import shardproof.task.CustodyResult;
 import shardproof.task.CustodyTask;
 
@@ -53,9 +48,6 @@ final class LastCopyStep {
     private final Map<String, String> fleeting = new HashMap<>();
 
     private final Set<String> foundAtHome = new HashSet<>();
-
-    /** By shard, what a waiver puts at risk. */
-    private final ListMultimap<Integer, Risk> waived = ArrayListMultimap.create();
 
     /** Obligations that the rule cannot tell apart. A job has thousands, so the rule is asked only about the first. */
     private record Alike(Owed first, List<Obligation> all) {
@@ -80,9 +72,6 @@ final class LastCopyStep {
         }
     }
 
-    /** Obligations that are not proved, and the columns that they could lose. */
-    private record Risk(List<Obligation> obligations, List<String> columns) {}
-
     LastCopyStep(Candidates candidates, HomeMoves moves) {
         this.candidates = candidates;
         this.moves = moves;
@@ -98,25 +87,8 @@ final class LastCopyStep {
         return Futures.each(byExport.entrySet(), export -> inspect(owing, alike, export.getKey(), export.getValue()));
     }
 
-    /** The obligations that a waiver for these shards puts at risk, with the columns that they could lose. */
-    SetMultimap<Obligation, String> atRisk(Collection<Integer> shards) {
-        SetMultimap<Obligation, String> found = LinkedHashMultimap.create();
-        shards.stream()
-                .flatMap(shard -> waived.get(shard).stream())
-                .distinct()
-                .forEach(risk -> risk.obligations().forEach(owed -> found.putAll(owed, risk.columns())));
-        return found;
-    }
-
     boolean reliesOnHomeOf(String id) {
         return foundAtHome.contains(id);
-    }
-
-    /** The ids that a waiver for this shard has to name. */
-    Stream<String> toName(int shard) {
-        return waived.get(shard).stream()
-                .flatMap(risk -> risk.obligations().stream())
-                .map(Obligation::id);
     }
 
     private static List<Alike> group(Owing owing, Map<Obligation, List<Home>> obligations) {
@@ -155,8 +127,9 @@ final class LastCopyStep {
 
     private Question question(int shard, LastCopyRule rule, List<Alike> doubtful) {
         String certificate = candidates.certificate(shard);
-        Predicate<String> named = session.state().custody().waivers().namedFor(certificate);
-        Predicate<Obligation> concerns = owed -> !certificate.equals(owed.certificate()) && !named.test(owed.id());
+        Predicate<Obligation> named =
+                session.state().custody().waivers().namedFor(certificate, Risk.Kind.LAST_COPY, Obligation::job);
+        Predicate<Obligation> concerns = owed -> !certificate.equals(owed.certificate()) && !named.test(owed);
         return new Question(
                 shard,
                 concerns,
@@ -239,18 +212,17 @@ final class LastCopyStep {
         if (named == null) {
             return;
         }
-        if (candidates.request.waive() != null) {
-            waived.put(question.shard(), new Risk(unproved, question.rule().lostColumns(alike.first())));
-        } else {
-            Refusal plain = question.rule().refusal(alike.each(named), fleeting.get(named.id()));
-            String doubt = owing.doubtOf(named)
-                    .map(act -> ". Audit that job first: " + act.finding())
-                    .orElse("");
-            candidates
-                    .objectUntilWaived(question.shard(), plain.withReason(plain.reason() + doubt))
-                    .addColumns(
-                            Collections2.filter(unproved, question.concerns()::test),
-                            question.rule().lostColumns(alike.first()));
-        }
+        Refusal plain = question.rule().refusal(alike.each(named), fleeting.get(named.id()));
+        String doubt = owing.doubtOf(named)
+                .map(act -> ". Audit that job first: " + act.finding())
+                .orElse("");
+        candidates.waiver.add(
+                question.shard(),
+                new Risk(
+                        Risk.Kind.LAST_COPY,
+                        named.job(),
+                        Collections2.filter(unproved, question.concerns()::test),
+                        question.rule().lostColumns(alike.first()),
+                        plain.withReason(plain.reason() + doubt)));
     }
 }

@@ -14,6 +14,7 @@ import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.DoubtfulAct;
 import shardproof.rules.custody.GoneRule;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.Risk;
 
 /** Stops a shard whose source may still hold rows that {@code erase --gone} has accepted as lost. */
 public final class LossStep {
@@ -50,15 +51,9 @@ public final class LossStep {
                     || !(unread || letsGo(listing, shard, loss))) {
                 continue;
             }
-            if (candidates.request.waive() == null) {
-                Refusal refusal = refusal(custody, loss);
-                candidates
-                        .objectUntilWaived(
-                                shard, unread ? refusal.withReason(refusal.reason() + NAME_THE_TABLE) : refusal)
-                        .addAcceptedLoss();
-            } else {
-                candidates.waive(shard, loss.releases());
-            }
+            Refusal plain = refusal(custody, loss);
+            Refusal refusal = unread ? plain.withReason(plain.reason() + NAME_THE_TABLE) : plain;
+            candidates.waiver.add(shard, new Risk(Risk.Kind.ACCEPTED_LOSS, "", loss.releases(), List.of(), refusal));
         }
     }
 

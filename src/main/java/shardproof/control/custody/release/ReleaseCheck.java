@@ -102,6 +102,8 @@ public final class ReleaseCheck {
         }
         if (request.waive() != null) {
             Request.Ending.checkReason(request.waive());
+        } else if (!request.risks().isEmpty()) {
+            throw new BadInputException("a risk is named only with a waiver and its reason");
         }
         Patience patience = new Patience(session, caller);
         return patience.watch(session.environment

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +31,7 @@ import shardproof.rules.PlaceRule;
 import shardproof.rules.StoreRule;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.Risk;
 import shardproof.task.MirroredFolders;
 import shardproof.task.ProbeResult;
 import shardproof.task.ProbeTask;
@@ -110,20 +110,14 @@ final class ReplicaStep {
 
     /** A store that is down for a while looks like one that was shut down, so only the operator can tell. */
     private void doubt(int shard, String source) {
-        Set<Obligation> cleared = clearedBy.get(source);
-        Predicate<String> named = session.state().custody().waivers().namedFor(candidates.certificate(shard));
-        if (!cleared.isEmpty() && cleared.stream().map(Obligation::id).allMatch(named)) {
-            return;
-        }
-        if (candidates.request.waive() != null) {
-            candidates.waive(shard, cleared);
-        } else {
-            String reason = "the cleared source " + source + " does not answer, and replication could carry its"
-                    + " deletion to the files that the archive has under the same names. Try again once it answers,"
-                    + " or give --waive REASON if its store is gone for good";
-            candidates
-                    .objectUntilWaived(shard, new Refusal(Code.ARCHIVE_EXPIRES, reason))
-                    .addSilentSource(source);
+        var refusal = new Refusal(
+                Code.ARCHIVE_EXPIRES,
+                "the cleared source " + source + " does not answer, and replication could carry its"
+                        + " deletion to the files that the archive has under the same names. Try again once it answers,"
+                        + " or give --waive REASON if its store is gone for good");
+        var risk = new Risk(Risk.Kind.SILENT_SOURCE, source, clearedBy.get(source), List.of(), refusal);
+        if (!session.state().custody().waivers().cover(candidates.certificate(shard), risk)) {
+            candidates.waiver.add(shard, risk);
         }
     }
 

@@ -73,7 +73,7 @@ class StolenKeyTest extends OnSite {
     }
 
     @Test
-    void theRefusalNamesALossThatTheSameWaiverWouldCover() throws IOException {
+    void aWaiverForTheTheftCoversNoLoss() throws IOException {
         onJob("verify", "--shards=0-2", "--release").expect(0);
         site.delete(Site.archive(3));
         String warning = onJob("erase", "--gone", "--shards=0", "--reason=lost")
@@ -87,7 +87,12 @@ class StolenKeyTest extends OnSite {
 
         Result refused = onJob("verify", "--shard=0", "--release").expect(3);
 
-        assertThat(refused.err()).contains(STOLEN, "erase has given up");
+        assertThat(refused.err()).contains(STOLEN, "erase has given up", "--risk stolen-key --risk accepted-loss");
+        String waiver = "--waive=the thief cannot write rows";
+        onJob("verify", "--shard=0", "--release", waiver).expect(3);
+        onJob("verify", "--shard=0", "--release", waiver, "--risk=stolen-key").expect(3);
+        onJob("verify", "--shard=0", "--release", waiver, "--risk=stolen-key", "--risk=accepted-loss")
+                .expect(0);
     }
 
     @ParameterizedTest

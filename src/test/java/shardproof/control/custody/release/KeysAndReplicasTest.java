@@ -55,6 +55,7 @@ import shardproof.store.server.ServedObject;
 
 /** What can take an archive away although every listing stays the same: its encryption key, and replication from its source. */
 class KeysAndReplicasTest {
+    private static final String SILENT_SOURCE = "silent-source:s3://src/export/";
     private static final String KEY = "x-amz-server-side-encryption-aws-kms-key-id";
     private static final int RARE = 1301;
     private static final String MARKERS = "<DeleteMarkerReplication><Status>%s</Status></DeleteMarkerReplication>";
@@ -518,7 +519,8 @@ class KeysAndReplicasTest {
         assertRefused(ofReplica, "s3://src/export/ does not answer");
 
         var waiving = new Request.Check(ofReplica, List.of(new Request.Claim(0, null, null)), false);
-        assertThat(service.call(waiving.withWaiver("shut down")).waivers()).hasSize(1);
+        assertThat(service.call(waiving.withWaiver("shut down", SILENT_SOURCE)).waivers())
+                .hasSize(1);
         assertRefused(ofReplica, null);
         failureOfSource = null;
         assertRefused(ofReplica, "replicates deletions");
@@ -537,7 +539,14 @@ class KeysAndReplicasTest {
         assertRefused(later, "s3://src/export/ does not answer");
 
         var waiving = new Request.Check(later, List.of(new Request.Claim(0, null, null)), false);
-        assertThat(service.call(waiving.withWaiver("shut down")).waivers()).hasSize(1);
+        for (Request.Check other :
+                List.of(waiving.withWaiver("another table"), waiving.withWaiver("another table", "last-copy:source"))) {
+            var checked = service.call(other);
+            assertThat(checked.outcomes().getFirst().refusal()).contains("--risk " + SILENT_SOURCE);
+            assertThat(checked.waivers()).isEmpty();
+        }
+        assertThat(service.call(waiving.withWaiver("shut down", SILENT_SOURCE)).waivers())
+                .hasSize(1);
         assertRefused(later, null);
     }
 

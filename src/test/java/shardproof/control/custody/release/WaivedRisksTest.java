@@ -12,7 +12,7 @@ import shardproof.control.Row;
 import shardproof.control.Site;
 import shardproof.control.custody.export.OnRestores;
 
-/** One waiver answers every objection of its kind, so the refusal that leads to it names them all. */
+/** A waiver without names answers every objection of its kind, so the refusal that leads to it names them all. */
 class WaivedRisksTest extends OnRestores {
     private static final String WITHOUT_BODIES = """
             name: slim
@@ -43,8 +43,16 @@ class WaivedRisksTest extends OnRestores {
                 Code.RELEASED_ROWS_AT_RISK,
                 "body of the job another (shards 0-2)",
                 "body of the job notes (shards 0-2)");
-        Reply.Checked waived = site.call(new Request.Check(site.job(), List.of(new Request.Claim(0, null, null)), false)
-                .withWaiver("both may go"));
+        var check = new Request.Check(site.job(), List.of(new Request.Claim(0, null, null)), false);
+        Site.assertRefused(
+                site.call(check.withWaiver("not mounted", "last-copy:another"))
+                        .outcomes()
+                        .getFirst(),
+                Code.RELEASED_ROWS_AT_RISK,
+                "--risk last-copy:notes");
+        Reply.Checked waived = site.call(check.withWaiver("both may go"));
+        assertThat(waived.waivers().getFirst().act().risks())
+                .containsExactlyInAnyOrder("last-copy:another", "last-copy:notes");
         assertThat(waived.outcomes().getFirst().refusal()).isNull();
     }
 }
