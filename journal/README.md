@@ -37,6 +37,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Joining a bundle's history with the ledger's](joining-histories.md)
 - [What a lost manifest may permit](lost-evidence.md)
 - [No guess at the gate](no-guess-at-the-gate.md)
+- [A waiver answers only the risks that it names](named-risks.md)
 - [Outdated digests](outdated-digests.md)
 - [What an acceptance owes](accepted-rows.md)
 - [One record for alike readings](alike-readings.md)

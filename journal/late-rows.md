@@ -42,8 +42,33 @@ To count a row too many can only fail. Only leaving a row out needs an argument.
 | A scan had wrong factors. | That sum includes a checksum of the factors, and the search uses the job's true one. |
 | A later key changes in memory. | Its checksum comes from a second look at the row, and is tested when the block is stored and after its last use. Each test of an extent or an index is made twice. |
 
-`LateRowsTest` and `SingleErrorTest` inject these, apart from the last. **One thing rests on a single computation that had two before:** the fingerprint of the very owed row that a later key repeats.
-So do that key's words on either side, between the row's hash and their use. That is the same kind of error as one in decoding the very value that is damaged, and it loses no row.
+`LateRowsTest` and `SingleErrorTest` inject these, apart from the last.
+
+### The keys' words and fingerprints
+
+At first, two values [rested on one computation](bugs/top-up-trusts-one-computation-of-a-key.md): the fingerprint of the very owed row that a later key repeats, and that key's words after the row's hash.
+We had taken that for the same as an error in decoding a damaged value. It is not, since the digest shows any error in decoding an owed row.
+
+| Option | Why it lost or won |
+|---|---|
+| Keep each verdict's sum of fingerprints, which its source has vouched for | It costs a scan nothing. But earlier releases have no such sum, and each erasure would end it, so those shards would have all their keys read. It does not cover the words either. |
+| Find the extent before the hash | It covers the archive's words, but no fingerprint. |
+| **Compute the fingerprints before the hash, and again after the last use of the keys** | If both agree, the words were the same throughout, and so were those that the hash had. It stores nothing and reads nothing. |
+
+The argument needs the hash to depend on each word, and two cases did not. The hash keeps the terms of a dictionary's entries, so it missed a later flip in one. It now takes an archive's key columns from the copy that the fingerprints use.
+Only the first column keeps its terms, since its first fingerprints are kept from the same moment. And the hash takes a long value from its bytes, and skips a short one's second word, so those words are checked against the value.
+
+Two savings pay for this. An extent no longer goes through a dictionary's indexes or a short value's empty second words. And a key whose second column is a UUID no longer computes a mix that its bucket never used.
+They were not timed apart. The table has the nanoseconds for a row of four narrow columns, from a Parquet file in memory to the summary. Each figure is the best of 350 scans of 50,000 rows, in each of three runs on a busy machine.
+
+| Key | Vectors | Archive before | Archive after | Source before | Source after |
+|---|---|---|---|---|---|
+| Tenant, UUID, revision | AVX2 | 56.2, 56.7, 77.5 | 55.4, 56.6, 61.4 | 44.1, 46.0, 65.2 | 44.9, 44.8, 49.5 |
+| Tenant, id | AVX2 | 47.5, 46.4, 66.7 | 48.0, 51.7, 47.4 | 41.5, 41.9, 58.9 | 41.1, 46.9, 42.4 |
+| Tenant, UUID, revision | AVX-512 | 38.3, 51.2, 58.8 | 38.2, 40.2, 53.2 | 32.6, 41.4, 48.2 | 31.3, 31.8, 42.4 |
+| Tenant, id | AVX-512 | 32.5, 42.1, 47.0 | 32.9, 37.8, 33.1 | 29.3, 36.6, 42.3 | 29.4, 34.4, 29.4 |
+
+The best runs differ by about a nanosecond at most, either way. Keys of text were not timed. They pay for a whole second pass, and save less.
 
 ## Measured
 
@@ -58,7 +83,6 @@ Each day a tenth of the tenants get a file, and a fiftieth are compacted. The fi
 Each series ran once. Its revisions rise with time, so the extents do most of the work there. Only tests cover keys that lie between the owed ones.
 
 Finding the extents twice costs each archive row of a first scan 1.4 ns, timed in a loop with one constant and two plain key columns. Our first loop went through the dictionary's indexes for all columns, and took 10 ns.
-A column with a dictionary of several values still takes that loop, at about 5 ns.
 
 ## What is left
 

@@ -8,6 +8,6 @@
 
 **Fix.** Any cleared source that does not answer is refused as `archive-expires`, until it answers or the operator waives it. That also works once its profile is deleted. A gate's own sources must still answer.
 
-**Cost.** A `--waive` that is given for another reason during an outage waives that source too. The signed waiver names its obligations, and a store that answers again is asked again.
+**Cost.** A `--waive` that is given for another reason during an outage waives that source too. The signed waiver names its obligations, and a store that answers again is asked again. [Such a source must now be named.](waiver-covers-another-kind-of-risk.md)
 
 **Test.** `KeysAndReplicasTest.aSourceThatWasShutDownBeforeAnyListingShowedItEmptyCanBeWaivedToo`.

@@ -9,6 +9,6 @@
 **Fix.** Every objection that a waiver answers adds to one `WaiverScope`, and the refusal lists all of it: each job with its columns and shards, an accepted loss, and a stolen key.
 Any other objection is told first, since it may stand for a step that has failed before it saw every risk.
 
-**What stays.** A waiver is not bound to the refusal that led to it. It also covers a risk that arises between the two commands, which its act then names.
+**What stays.** A waiver is not bound to the refusal that led to it. It also covers a risk that arises between the two commands, which its act then names. [Risks now have names](../named-risks.md) that limit it.
 
-**Test.** `WaivedRisksTest`, and `StolenKeyTest.theRefusalNamesALossThatTheSameWaiverWouldCover`.
+**Test.** `WaivedRisksTest`, and `StolenKeyTest.aWaiverForTheTheftCoversNoLoss`.

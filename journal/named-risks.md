@@ -1,0 +1,43 @@
+# A waiver answers only the risks that it names
+
+## The problem
+
+`--waive REASON` answered every objection that a waiver can answer. There are four kinds: a last copy of another job's column, an accepted loss, a stolen hash key, and a cleared source that does not answer.
+[A refusal listed them all](bugs/waiver-covers-unnamed-risk.md), but a script that always gives the option never sees one. Under a stolen key, each day's top-up has to be such a script.
+
+| What was waived | What else passed |
+|---|---|
+| Anything, during an outage of a cleared source's store | That source's deletion could reach the archive by replication. |
+| A stolen key | The last copy of a column, or of rows whose loss was accepted |
+| An unrelated table | An accepted loss, or a theft that was declared later |
+| A silent source, in an earlier command | The act named that source's obligations, but not why. So a plain `release` then passed their last copy too. The reverse held as well. |
+
+The first two rows have tests through the gate. The others were found by reading, and `WaiverScopeTest` covers every pair of kinds.
+
+## Options
+
+| Option | Why it lost or won |
+|---|---|
+| A separate option for silent sources | It mends only the first row. |
+| Record each refusal, and let a waiver answer only the last one | A refusal would write to the ledger. It also shows only that something was printed, and a script that retries would still waive it. |
+| Require a token that digests the refusal | It is exact, but changes with each new obligation, says nothing to a reader, and stops every command that 0.8.0 documents. |
+| Require names always | It stops those commands too. |
+| **Name each risk, and let a reason alone answer one kind** | Each documented command still passes where it meets the risk that it is documented for. |
+
+Only the last was built.
+
+## The design
+
+Each step reports a `Risk` to the gate's `WaiverScope`, whether or not the caller gives a waiver, and only that class decides. The steps each had two branches before.
+
+- A refusal advises `--waive REASON --risk NAME`, with `last-copy:JOB`, `accepted-loss`, `stolen-key` or `silent-source:FOLDER`. Such a waiver answers nothing else.
+- A reason alone answers a request whose risks are all of one kind, unless the job has a waiver with the same reason for another kind. That stops the script whose first risk has ended and whose next one has begun.
+- A reason alone never answers a silent source. 0.8.0 had no such refusal, so no program relies on that.
+- The signed act lists its `risks`, and a later gate passes over an obligation only for the risk that it was named for. The ledger keeps the statement as text, so it has no new field.
+  An act without that list still answers last copies and accepted losses of its obligations, as it did in 0.8.0.
+
+## What stays
+
+A reason alone still answers one kind of risk that its giver may never have seen, and the last copies of several jobs at once. 0.8.0 documents that, and `--risk` avoids it.
+A name stands for all of that job's obligations that are at risk when the command runs, and not only for those of an earlier refusal.
+A program that gives one reason for two kinds of risk is now refused until it names them.
