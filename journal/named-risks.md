@@ -2,7 +2,7 @@
 
 ## The problem
 
-`--waive REASON` answered every objection that a waiver can answer. There are four kinds: a last copy of another job's column, an accepted loss, a stolen hash key, and a cleared source that does not answer.
+`--waive REASON` answered every objection that a waiver can answer. There are five kinds: a last copy of another job's column, equal rows that may be another job's copy, an accepted loss, a stolen hash key, and a cleared source that does not answer.
 [A refusal listed them all](bugs/waiver-covers-unnamed-risk.md), but a script that always gives the option never sees one. Under a stolen key, each day's top-up has to be such a script.
 
 | What was waived | What else passed |
@@ -30,7 +30,7 @@ Only the last was built.
 
 Each step reports a `Risk` to the gate's `WaiverScope`, whether or not the caller gives a waiver, and only that class decides. The steps each had two branches before.
 
-- A refusal advises `--waive REASON --risk NAME`, with `last-copy:JOB`, `accepted-loss`, `stolen-key` or `silent-source:FOLDER`. Such a waiver answers nothing else.
+- A refusal advises `--waive REASON --risk NAME`, with `last-copy:JOB`, `shared-copy:JOB`, `accepted-loss`, `stolen-key` or `silent-source:FOLDER`. Such a waiver answers nothing else.
 - A reason alone answers a request whose risks are all of one kind, unless the job has a waiver with the same reason for another kind. That stops the script whose first risk has ended and whose next one has begun.
 - A reason alone never answers a silent source. 0.8.0 had no such refusal, so no program relies on that.
 - The signed act lists its `risks`, and a later gate passes over an obligation only for the risk that it was named for. The ledger keeps the statement as text, so it has no new field.

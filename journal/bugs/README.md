@@ -599,6 +599,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [An unfinished export stayed VERIFIED if an earlier version had released it](old-release-of-unfinished-export.md)
 - [A repair of one file scans its whole chunk again](repair-rescans-unchanged-files.md) (**left open**)
 - [Rot that an S3 work store detected hung `verify`](rotten-scratch-hangs-verify.md)
+- [One wrong bit in the very key let a top-up repeat it](top-up-trusts-one-computation-of-a-key.md)
 - [One error let a top-up pass with a doubled key](top-up-trusts-one-search-for-repeats.md)
 - [One wrong bit let a top-up repeat a released key](top-up-trusts-unchecked-numbers.md)
 - [A bad sector in scratch hung `verify`](unreadable-scratch-hangs.md)
@@ -894,6 +895,10 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A restore took a check from before the release for a later wave](restore-heeds-superseded-check.md)
 - [`restore` merged releases that contradict each other](restore-merges-conflicting-releases.md)
 - [Any edit of a source's settings excused its released files' columns](settings-edit-hides-folder-column.md)
+
+## `rules.custody`
+
+- [A waiver for one risk also answered the others](waiver-covers-another-kind-of-risk.md)
 
 ## `scale`
 

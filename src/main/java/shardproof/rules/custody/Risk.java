@@ -7,7 +7,7 @@ import shardproof.common.Refusal;
 /**
  * An objection of the gate that only a waiver can answer.
  *
- * @param subject the job of a last copy, the folder of a silent source, and otherwise empty
+ * @param subject the job of a last or shared copy, the folder of a silent source, and otherwise empty
  * @param obligations those that a waiver has to name
  * @param columns those that they could lose
  * @param refusal it advises {@code --waive REASON}, after which the {@link WaiverScope} puts the names of the risks
@@ -18,6 +18,7 @@ public record Risk(
     /** A reason that is good for one of these says nothing about the others. */
     public enum Kind {
         LAST_COPY("last-copy:"),
+        SHARED_COPY("shared-copy:"),
         ACCEPTED_LOSS("accepted-loss"),
         STOLEN_KEY("stolen-key"),
         SILENT_SOURCE("silent-source:");

@@ -90,6 +90,7 @@ public final class WaiverScope {
                                 String.join(", ", columns),
                                 first.subject(),
                                 ShardSet.format(shardsOf(alike)));
+            case SHARED_COPY -> "the doubt whether equal rows in this archive are those of the job " + first.subject();
             case ACCEPTED_LOSS -> "what may be the last copy of rows that erase has given up";
             case STOLEN_KEY -> "the doubt that a stolen hash key casts on these rows";
             case SILENT_SOURCE -> "the doubt whether deleting " + first.subject() + " reaches the archive";

@@ -1,6 +1,7 @@
 package shardproof.control.custody.release;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,6 +15,7 @@ import shardproof.job.Locations;
 import shardproof.row.Column;
 import shardproof.rules.custody.LastCopyRule;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.Risk;
 import shardproof.rules.custody.SharedCopyRule;
 
 /**
@@ -73,25 +75,30 @@ final class SharedCopyStep {
         return owing.provedApart(session, asked, without, List.of(), _ -> false).thenAccept(found -> {
             foundAtHome.addAll(found.lasting());
             for (int shard : candidates.shards()) {
-                Predicate<String> waived = session.state().custody().waivers().namedFor(candidates.certificate(shard));
+                Predicate<Obligation> waived = session.state()
+                        .custody()
+                        .waivers()
+                        .namedFor(candidates.certificate(shard), Risk.Kind.SHARED_COPY, Obligation::job);
                 object(
                         shard,
                         rivals(rule, shard, chosen)
                                 .filter(owed -> untested.contains(owed.id()) && !foundAtHome.contains(owed.id()))
-                                .filter(owed -> !waived.test(owed.id()))
+                                .filter(waived.negate())
                                 .toList());
             }
         });
     }
 
     private void object(int shard, List<Obligation> unproved) {
-        if (candidates.request.waive() != null) {
-            candidates.waive(shard, unproved);
-        } else if (!unproved.isEmpty()) {
-            candidates
-                    .objectUntilWaived(shard, SharedCopyRule.ofUnproved(unproved.getFirst()))
-                    .addColumns(unproved, Column.names(session.job.columns()));
-        }
+        Multimaps.asMap(Multimaps.index(unproved, Obligation::job))
+                .forEach((job, owed) -> candidates.waiver.add(
+                        shard,
+                        new Risk(
+                                Risk.Kind.SHARED_COPY,
+                                job,
+                                owed,
+                                Column.names(session.job.columns()),
+                                SharedCopyRule.ofUnproved(owed.getFirst()))));
     }
 
     /** The {@link LastCopyStep} has every other obligation proved at its home. */
