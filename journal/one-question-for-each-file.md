@@ -45,7 +45,7 @@ Otherwise the job's own archive, whose files are all asked, keeps everything tha
 As a precaution, each file is also asked if all of the job's columns are owed ones, which is what such a rewrite leaves. So it is when a release decides whether an obligation moves, and before a list lets a repair remove rows.
 
 **One case is left, and it is a choice.** A rewrite has moved an owed column into names of files or folders, and has also renamed or added a column. The first archive still lists all its files, but a few have a dead key or an early date
-that no witness shows. The manual names that case. To close it, `mayDestroyValues` would have to return true, at the price in the table's second row. Every store but Amazon's pays that price already.
+that no witness shows. A request could tell, so it is a known issue. To close it, `mayDestroyValues` would have to return true, at the price in the table's second row. Every store but Amazon's pays that price already.
 
 ## Many files
 

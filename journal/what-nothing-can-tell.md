@@ -15,7 +15,6 @@ a precaution. This entry names that sound twin for each risk in [the manual](../
 | Equal bytes are written between a guarded deletion's listing and its request, without versioning. | In one world the object was written again, and in the other it was not. The ETag, which is the only condition that Amazon's ordinary buckets take, is the same, and both buckets end empty. See [the options](deleting-the-very-files.md#a-write-between-the-listing-and-the-deletion). |
 | Under `unique: false`, late rows equal those of a job that the ledger does not know. | In one world the archive's row is the copy of a row that another ledger released, and in the other it is the copy of this source's row. The files and this ledger are the same in both. |
 | Under `unique: false`, late rows are exported into the folder from which an archive was moved by hand. | In one world that folder has twins, and in the other it has the old archive after a compaction, which a migration is now to release. Both have new files with the owed rows. Once a release has vacated the folder, new files in it do count as late. |
-| A few files of another job's archive get a dead key. | Amazon keeps the ETag, time and checksum, so every listing is that of an archive whose keys are unchanged. This one is a choice: a request for each file tells, and a gate makes them in its own archive, and [in others unless only file names could be lost](one-question-for-each-file.md#another-jobs-archive). |
 | An old bundle is audited. | It has the bytes that it had while it was the latest, and its audit by design asks no ledger. |
 | Old control nodes run on through a recovery that uses another work store. | They share nothing with the recovered cluster, so nothing that they can read has changed. See [the lease](epoch-lease.md). |
 | A ledger is rolled back with its witness or work store, and with the client's [checkpoints](client-checkpoints.md). | Everything that the lost commands wrote is gone, so it is the ledger on which they never ran. See [old disks](old-disks.md). |

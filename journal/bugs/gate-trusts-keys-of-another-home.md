@@ -10,6 +10,6 @@
 
 **Cost.** On Amazon, such a gate or repair takes three minutes for each million files of the largest other archive. Other gates cost what they did.
 
-**Left.** A source that is kept whole may still have an owed column in its file names. It passes if it also has a column that is not owed. The manual names that limit.
+**Left.** A source that is kept whole may still have an owed column in its file names. It passes if it also has a column that is not owed. That is a known issue.
 
 **Test.** `KeysAndReplicasTest.aDeletionThatDestroysValuesAsksEachFileOfAnotherJobsHome` and `LastCopyRuleTest.whichDeletionMayDestroyValues`.
