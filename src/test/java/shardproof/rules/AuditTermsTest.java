@@ -43,6 +43,7 @@ class AuditTermsTest {
                         with(new SideSettings("other", Map.of(), List.of(), List.of())),
                         job("notes", List.of("id", "year"), null, 2),
                         job("notes", List.of("id"), null, 4),
+                        JOB.withKeysRepeat(true),
                         years("1", null)))
                 .noneMatch(other -> AuditTerms.answers(JOB, other, List.of()));
     }

@@ -33,6 +33,8 @@ class EditRuleTest {
     @Test
     void whatMadeTheReleasedDigestMayNotChange() {
         assertThat(refusal(JOB, job("notes", List.of("id", "year"), null, 3))).contains("shard 1", "the key");
+        assertThat(refusal(JOB, JOB.withKeysRepeat(true))).contains("the setting unique");
+        assertThat(refusal(JOB.withKeysRepeat(true), JOB)).contains("the setting unique");
         assertThat(refusal(JOB, years("1", null))).contains("the range");
         assertThat(refusal(years("1", "5"), years("1", "4"))).contains("the range");
         assertThat(refusal(JOB, RETYPED)).contains("the column body");

@@ -108,6 +108,7 @@ class InvalidationRuleTest {
         assertThat(Bindings.agree(JOB, snapshot, 0)).isTrue();
         assertThat(Bindings.agree(JOB, JOB, 2)).isFalse();
         assertThat(Bindings.ofShard(snapshot, 0)).isEqualTo(Bindings.ofShard(JOB, 0));
+        assertThat(Bindings.ofShard(JOB.withKeysRepeat(true), 0)).isNotEqualTo(Bindings.ofShard(JOB, 0));
         assertThat(others).allMatch(other -> InvalidationRule.byEdit(SOUND, 0, JOB, other, List.of()));
         assertThat(others).noneMatch(other -> Bindings.agree(JOB, other, 0));
         assertThat(others)

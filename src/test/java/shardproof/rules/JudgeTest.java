@@ -42,6 +42,7 @@ class JudgeTest {
     private int repeats;
     private int lostRepeats;
     private long keySum;
+    private @Nullable Long sourceKeySum;
     private @Nullable Digest released;
     private @Nullable OwedRows owed;
     private Judge.Drilled drilled = Judge.Drilled.NOTHING;
@@ -274,6 +275,21 @@ class JudgeTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"7, 0, VERIFIED", "8, 0, REFUSED", "7, 1, REFUSED"})
+    void aTopUpNeedsTheSearchOfItsSourcesKeys(long searched, int lost, Verdict verdict) {
+        archive = ROWS.plus(OTHER_ROWS);
+        unequal = 1;
+        owed = OwedSamples.intact();
+        sourceKeySum = 7L;
+        keySum = searched;
+        lostRepeats = lost;
+        Judge.Facts facts = facts().asTopUp(new TopUp(OTHER_ROWS, ROWS), List.of());
+
+        assertThat(Judge.decide(facts, drilled, Decision.Offences.UNKNOWN).verdict())
+                .isEqualTo(verdict);
+    }
+
+    @ParameterizedTest
     @CsvSource({"nothing, true", "objection, false", "misplaced, false", "released, false"})
     void onlyDifferingDigestsMayStandInATopUpsWay(String spoilt, boolean may) {
         archive = ROWS.plus(OTHER_ROWS);
@@ -296,7 +312,7 @@ class JudgeTest {
                         new Judge.Searched(fingerprints, keySum, repeats + lostRepeats),
                         30,
                         mergedArchiveRows),
-                Comparison.summary(source, archive, misplacedRows, unequal, repeats),
+                new Comparison(source, archive, misplacedRows, unequal, repeats, 0, sourceKeySum, List.of()),
                 released,
                 remaining,
                 owed,

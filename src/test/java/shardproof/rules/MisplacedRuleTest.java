@@ -25,6 +25,14 @@ class MisplacedRuleTest {
         assertThat(decision.withAdvice("a").withAdvice("b").reason()).isEqualTo("a. Also, b");
     }
 
+    @Test
+    void whereKeysMayRepeatEachMisplacedSourceRowMayHaveACopy() {
+        var row = new Offender(
+                Offender.Kind.MISPLACED, Map.of("id", "1"), List.of("a"), List.of(), null, null, null, null, 1L, 0L);
+
+        assertThat(MisplacedRule.values(List.of(row), "id")).containsExactly("1");
+    }
+
     private static Offender offender(Offender.Kind kind, String id, Offender.@Nullable Copy copy) {
         return new Offender(kind, Map.of("id", id), List.of(), List.of(), copy, null, null, null, null, null);
     }
