@@ -129,6 +129,10 @@ final class RandomOperatorDebt {
                 Sets.union(erasedLate, Sets.filter(verified, choice::changes)).immutableCopy();
         forbidden = Sets.union(Sets.union(forbidden, listed), Sets.filter(required, choice::changes))
                 .immutableCopy();
+        // A deleted row is known again by its key, even if the archive had it only in a redacted form.
+        if (!choice.redacts()) {
+            forbidden = Sets.union(forbidden, listed.stream().map(Item::original).collect(toSet()));
+        }
         required = after(List.of(choice), required);
         verified = after(List.of(choice), verified);
         know(after(List.of(choice), known));

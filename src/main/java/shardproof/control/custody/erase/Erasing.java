@@ -358,6 +358,9 @@ public record Erasing(
         if (!await(log.subtract(command, total.tallies))) {
             return Optional.empty();
         }
+        if (request.gone()) {
+            await(AcceptedHomes.follow(log, total.remainders));
+        }
         await(evidence.note());
         await(new ActShelf(session).tidy());
         await(log.sweepForgotten());

@@ -270,17 +270,24 @@ public final class HomeProofs {
         return !verifiedSince && (owner.doubts() > 0 || state.verdict() == Verdict.MISMATCH);
     }
 
-    /** A remainder or an earlier verdict names the archive in which it was made, which may be a copy that the job has left. */
+    /**
+     * A remainder or an earlier verdict names the archive in which it was made. That may be a copy that the job has left, or the
+     * same folder before its files were rewritten with other names or units.
+     */
     private List<Provable> atPresentHomes(Obligation obligation) {
-        List<Provable> lineage = lineage(obligation);
-        return lineage.stream()
-                .map(record -> record instanceof Heir heir
-                                && !heir.home()
-                                        .folder()
-                                        .equals(obligation.home().folder())
-                        ? heir.with(obligation.home().withNode(null))
-                        : record)
-                .toList();
+        Home present = obligation.home();
+        List<Provable> records = new ArrayList<>();
+        for (Provable record : lineage(obligation)) {
+            if (record.home().folder().equals(present.folder())) {
+                records.add(record);
+            }
+            if (record instanceof Heir heir
+                    && !(heir.home().folder().equals(present.folder())
+                            && heir.home().settings().equals(present.settings()))) {
+                records.add(heir.with(present.withNode(null)));
+            }
+        }
+        return records;
     }
 
     private List<Provable> lineage(Obligation obligation) {
