@@ -131,7 +131,8 @@ final class RandomOperatorDebt {
                 .immutableCopy();
         // A deleted row is known again by its key, even if the archive had it only in a redacted form.
         if (!choice.redacts()) {
-            forbidden = Sets.union(forbidden, listed.stream().map(Item::original).collect(toSet()));
+            forbidden =
+                    Sets.union(forbidden, listed.stream().map(Item::original).collect(toSet()));
         }
         required = after(List.of(choice), required);
         verified = after(List.of(choice), verified);

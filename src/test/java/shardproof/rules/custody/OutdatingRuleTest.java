@@ -20,7 +20,8 @@ class OutdatingRuleTest {
     private static final Digest FIRST = new Digest(1, 2, 2);
     private static final Digest SECOND = new Digest(1, 3, 3);
     private static final Custody BOTH_OPEN = erasing(
-            ROWS.minus(FIRST).minus(SECOND), Remainder.NONE.after("first", FIRST).after("second", SECOND));
+            ROWS.minus(FIRST).minus(SECOND),
+            Remainder.NONE.after("first", FIRST).after("second", SECOND));
     private static final String SUCCESSOR = RemainderRule.successorId("rest", "first");
 
     @Test

@@ -68,8 +68,8 @@ class SecondCopyRuleTest {
     @ParameterizedTest
     @CsvSource({"false, false, true", "false, true, true", "true, false, true", "true, true, false"})
     void onlyTheBlankOfAReleasedShardWithRepeatingKeysFailsNoAudit(boolean repeat, boolean released, boolean fails) {
-        Obligation owed = Owings.owed(
-                JOB.withKeysRepeat(repeat), released ? Obligation.Kind.RELEASE : Obligation.Kind.CHECK, 0);
+        Obligation owed =
+                Owings.owed(JOB.withKeysRepeat(repeat), released ? Obligation.Kind.RELEASE : Obligation.Kind.CHECK, 0);
         Obligation blank = Obligation.blank("blank", "notes", 0, owed.terms(), "key");
 
         assertThat(AuditRule.ofBlank(Custody.of(List.of(owed, blank), List.of()), 0) != null)
