@@ -183,6 +183,39 @@ class KeysAndReplicasTest {
         assertThat(requestsFor("HEAD", "rows/")).hasSizeBetween(1, 9);
     }
 
+    /** The extra row may be the last copy of the one in the file with the dead key. */
+    @ParameterizedTest
+    @CsvSource({"none, MISMATCH", "stray, REFUSED"})
+    void aListThatLetsARepairRemoveRowsAsksEachFileThereToo(String disabled, String verdict) throws IOException {
+        onAmazon();
+        putMany("arc/rows/", "common");
+        Job owing = verify("owing", "src/export/", "arc/rows/");
+        var _ = service.call(new Request.Check(owing, List.of(new Request.Claim(0, null, null)), true));
+        put("arc/rows/1200", row(1200).withHeader(KEY, "stray"));
+        disabledKeys.add(disabled);
+        put("other/dump/1", row(1));
+        put("lake/copy/1", ServedObject.of(new TestFile(TestColumn.longs("id", 1L, 1200L)).bytes()));
+
+        verify("notes", "other/dump/", "lake/copy/");
+
+        JobStatus status = service.call(new Request.Status("notes", null, null, false));
+        assertThat(status.shards().getFirst().verdict()).hasToString(verdict);
+    }
+
+    /** The source's only file has an owed id for its name. */
+    @Test
+    @KnownBug("a job that keeps every value of its source takes the recorded keys of other archives")
+    void aLastCopyInAFileNameIsKeptFromADeadKey() throws IOException {
+        Job job = otherTable("", "");
+        put("other/dump/1200", requireNonNull(bucket("other").objects().remove("dump/1.parquet")));
+        verify("notes", "number", "other/dump/", "", "lake/copy/", "");
+        checkState(check(job) == null);
+        put("arc/rows/1200", row(1200).withHeader(KEY, "stray"));
+        disabledKeys.add("stray");
+
+        assertThat(check(job)).isNotNull();
+    }
+
     /** Verifies a job with other columns, after one of 400 files has passed its gate. */
     private Job otherTable(String ofSource, String ofArchive) throws IOException {
         onAmazon();
