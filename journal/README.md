@@ -284,6 +284,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Fault tests that changed after 0.4.0, read by a second model](replaced-fault-tests-0.5.md)
 - [Tests changed for 0.6.0](replaced-tests-0.6.md)
 - [An exact oracle for erasures and restores](random-operator-moves.md)
+- [The open refusals around erasures](refusals-around-erasures.md)
 
 ## The manual
 

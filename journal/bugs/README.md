@@ -530,6 +530,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [Rows with a dropped column were not found after a rewrite](dropped-column-in-other-units.md)
 - [An export with an accepted late row brought erased rows back](former-remainder-readmits-erased-rows.md)
 - [The gate counted a copy that the job had left](gate-counts-abandoned-copy.md)
+- [The gate counted an abandoned copy while erased rows were back](home-stays-behind-refused-verify.md) (**left open**)
 - [Owed rows were sought at an old path, or under old names](home-stays-behind-rewrite.md)
 - [Owed rows did not follow a move while their source differed](home-stays-while-sides-differ.md)
 - [Erased rows passed whenever their remainder was found first](returned-rows-hide-behind-a-remainder.md)

@@ -150,6 +150,7 @@ class RandomOperatorMovesTest {
             a withdrawal after an acceptance forgets another tenant's verified row | TOP_UP 10 3, TOP_UP 0 58, ERASE 10 72, ACCEPT 2 53, WITHDRAW 5 103
             an audit before a restore deletes the values of an open erasure | TOP_UP 1 0, LOOK 0 21, PUT_BACK 0 82, MEND 0 8, TOP_UP 4 115, TOP_UP 3 3, ERASE 0 115, MEND 4 30, ROLL_BACK 8 22
             an erasure that takes no row of a shard outdates its top-up | START 2 114, ERASE 0 47, ERASE 6 72, ERASE 0 58, CARRY_OUT 3 106, TOP_UP 0 90
+            the gate counts an abandoned copy while erased rows are back | START 0 119, REWRITE 0 70, ERASE 6 37, PUT_BACK 0 74, REWRITE 2 7
             a home keeps its former names while the source differs | START 7 8, MIGRATE 5 64, ERASE 4 38, REWRITE 4 15, MIGRATE 10 24
             a remainder is sought under the names from before a rewrite | START 1 67, ERASE 4 6, REWRITE 0 102, CARRY_OUT 0 84, TOP_UP 2 38
             a home does not follow a move once its loss is accepted | START 4 10, LOSE 2 63, TOP_UP 4 106, REWRITE 0 17, MEND 8 3

@@ -76,7 +76,7 @@ final class ProofStage {
             } else if (!found.isCompletedExceptionally()
                     && (!found.join().facts().differs() || found.join().facts().topUp() != null)) {
                 equal.put(shard, equalSides(found.join()));
-            } else if (!found.isCompletedExceptionally() && hasAnotherHome(shard)) {
+            } else if (wasCompared(found) && hasAnotherHome(shard)) {
                 moving.add(shard);
             }
         }
@@ -116,7 +116,7 @@ final class ProofStage {
         return byShard;
     }
 
-    /** Owed rows follow their archive, and its names and units, even while the shard's source differs from it. */
+    /** Owed rows follow their archive, and its names and units, even while the shard's source differs from it, or has erased rows. */
     private boolean hasAnotherHome(int shard) {
         return !job.temporary()
                 && job.custody().open(shard).stream().anyMatch(owed -> !ProofRule.readsAsHome(job.job(), owed));
@@ -183,9 +183,19 @@ final class ProofStage {
 
     /** The refusal of a shard whose source is not there; null for any other end. */
     private static @Nullable Refusal absence(CompletableFuture<ShardComparison> compared) {
+        return refusalAmong(compared, Set.of(Code.SOURCE_ABSENT));
+    }
+
+    /** Any other refusal may say that these files are unfit to be a home. */
+    private static boolean wasCompared(CompletableFuture<ShardComparison> compared) {
+        return !compared.isCompletedExceptionally()
+                || refusalAmong(compared, Set.of(Code.RELEASED_ROWS_DIFFER, Code.UNACCOUNTED)) != null;
+    }
+
+    private static @Nullable Refusal refusalAmong(CompletableFuture<ShardComparison> compared, Set<Code> codes) {
         return compared.isCompletedExceptionally()
                         && TaskFailedException.of(compared.exceptionNow()) instanceof Result.Refused refused
-                        && refused.refusals().getFirst().code() == Code.SOURCE_ABSENT
+                        && codes.contains(refused.refusals().getFirst().code())
                 ? refused.refusals().getFirst()
                 : null;
     }

@@ -1,0 +1,48 @@
+package shardproof.control.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import shardproof.common.KnownBug;
+
+/** Further sequences of {@link RandomOperatorMovesTest} that refuse a sound archive. */
+@Tag("slow")
+class OpenOperatorMovesTest {
+    private static final RandomOperatorHunt<RandomOperatorMove> HUNT =
+            new RandomOperatorHunt<>(RandomOperatorMovesTest.class, RandomOperatorMoves::run);
+
+    @Test
+    @KnownBug("a second erasure gives no remainder to a verdict whose late row is absent meanwhile")
+    void aVerifiedLateRowMayReturnDuringTwoErasures() {
+        holds("ERASE 0 22, TOP_UP 4 66, PUT_BACK 5 2, ERASE 2 12");
+    }
+
+    @Test
+    @KnownBug("a withdrawal drops an acceptance that has added rows which the erasure lists")
+    void anAcceptanceOfListedRowsOutlastsAWithdrawal() {
+        holds("ERASE 1 72, ERASE 5 31, MEND 1 49, WITHDRAW 0 69");
+    }
+
+    @Test
+    @KnownBug("an erasure that closes after a withdrawal outdates an acceptance that has none of its rows")
+    void anAcceptanceOutlastsAWithdrawalAndAClosing() {
+        holds("START 7 115, ERASE 4 60, ERASE 2 88, ACCEPT 6 71, WITHDRAW 0 13");
+    }
+
+    @Test
+    @KnownBug("accepting one tenant outdates the rows that a later release still owes")
+    void aReleaseCanBeMendedAfterOneOfItsTenantsWasAccepted() {
+        holds("TOP_UP 4 17, TOP_UP 10 37, PUT_BACK 0 104, MEND 4 46");
+    }
+
+    @Test
+    @KnownBug("an erasure that closes between two restores outdates a release that the later bundle brings")
+    void aTopUpOutlastsAClosingBetweenRestores() {
+        holds("START 7 65, ERASE 4 100, TOP_UP 2 111, CARRY_OUT 2 14, ROLL_BACK 2 106");
+    }
+
+    private static void holds(String moves) {
+        assertThat(HUNT.failure(RandomOperatorMove.parse(moves))).isNull();
+    }
+}
