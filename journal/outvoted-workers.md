@@ -67,5 +67,7 @@ The worker that corrupts all reads was set aside only 59 s into the comparison, 
 
 - Only scans are voted on. A wrong merge, search or join is redone, but names nobody.
 - With two workers, a lasting error in hashes is a tie. The shard may stay refused.
-- A lasting error can still give a false MISMATCH if no other worker is there for the second read, or if the leader has changed since the scan.
+- A lasting error can still give a false MISMATCH if no other worker is there for the second read. So can one that changes the values themselves, if the leader or the run has changed since the scan.
+  One that changes only the hashes [is noticed](bugs/bad-worker-bears-out-inherited-scan.md).
+- Once every other worker is set aside for a job, the last one's word alone refuses a file.
 - An audit that failed on a wrong hash was not repeated by itself. [Now it is.](second-computations.md)

@@ -565,6 +565,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 
 ## `control.schedule`
 
+- [A faulty worker had sound rows listed as altered, and sound files refused](bad-worker-bears-out-inherited-scan.md)
 - [A busy second worker made a sound gate exit with 3](busy-second-worker-refuses-gate.md)
 - [The drill-down of 1,000 workers could stall the leader](drill-down-stalls-a-large-fleet.md)
 - [After an empty shard, a hung check of keys would get no copy for days](empty-shard-shields-hung-check.md)

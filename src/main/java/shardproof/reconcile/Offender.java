@@ -42,6 +42,11 @@ public record Offender(
         return kind == Kind.EXTRA || (kind == Kind.ALTERED && sourceRows != null);
     }
 
+    /** Whether the hashes of the key's two rows differ although all their columns agree, which points to a wrong hash. */
+    public boolean differsInNoColumn() {
+        return kind == Kind.ALTERED && sourceRows == null && columns != null && columns.isEmpty();
+    }
+
     /** Whether this may be a misplaced source row that the archive is not known to hold alike. */
     public boolean mayBeOnlyCopy() {
         return kind == Kind.MISPLACED

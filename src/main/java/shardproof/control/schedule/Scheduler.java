@@ -637,6 +637,7 @@ public final class Scheduler {
             case Result.Refused refused
             when task.choice.bar != null && refused.refusals().getFirst().code() == Code.STORE_UNAVAILABLE ->
                 failUnseen(task, toldTo(worker, refused.refusals().getFirst().reason()));
+            case Result.Lost lost when lost.contradiction() != null && passOn(task, worker, lost.contradiction()) -> {}
             case Result.Refused _, Result.Lost _ -> fail(task, trouble);
         }
     }

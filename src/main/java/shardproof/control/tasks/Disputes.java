@@ -2,6 +2,7 @@ package shardproof.control.tasks;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -45,8 +46,8 @@ public final class Disputes {
 
     private final Session session;
 
-    /** By its summary, who has made each scan, unless it has inherited the work of others. */
-    private final Map<Ref, Set<String>> scannedBy = new HashMap<>();
+    /** By its summary, who is known to have work in each scan. */
+    private final Map<Ref, Authors> scannedBy = new HashMap<>();
 
     /** The shards of which a second read has found rows in each of the archive's chunks. */
     private final Map<Chunk, BitSet> drilled = new HashMap<>();
@@ -59,6 +60,15 @@ public final class Disputes {
 
     /** It has no workers if this leader does not know them, and several if they have taken turns. */
     private record Vote(Set<String> workers, long checksum) {}
+
+    /** A scan that has inherited files may also hold the work of others, so only an {@code own} one can be held against them. */
+    private record Authors(Set<String> workers, boolean own) {
+        static final Authors UNKNOWN = new Authors(Set.of(), false);
+
+        Vote voteFor(ScanResult.Scanned scan) {
+            return new Vote(own ? workers : Set.of(), scan.checksum());
+        }
+    }
 
     Disputes(Session session) {
         this.session = session;
@@ -79,9 +89,15 @@ public final class Disputes {
 
     /** Returns false if the shard's work has been redone often enough in this run, so that its refusal should stand. */
     public boolean raise(int shard) {
-        boolean redo = countByShard.merge(shard, 1, Integer::sum) <= MOST_DISPUTES;
+        boolean redo = mayRaise(shard);
+        countByShard.merge(shard, 1, Integer::sum);
         raised.set(shard, redo);
         return redo;
+    }
+
+    /** Whether the shard's work would be done once more. */
+    public boolean mayRaise(int shard) {
+        return countByShard.getOrDefault(shard, 0) < MOST_DISPUTES;
     }
 
     /**
@@ -111,9 +127,7 @@ public final class Disputes {
                 if (isInDoubt(kept, wholeArchive)) {
                     ids.add(id);
                     if (kept.result() instanceof ScanResult.Scanned scan && session.scans.isCurrent(id, scan)) {
-                        disputed.put(
-                                scan.chunk(),
-                                new Vote(scannedBy.getOrDefault(scan.summary(), Set.of()), scan.checksum()));
+                        disputed.put(scan.chunk(), authorsOf(scan.summary()).voteFor(scan));
                     }
                 }
             });
@@ -140,7 +154,7 @@ public final class Disputes {
     /** A worker with a lasting fault would bear out its own scan, and have sound rows listed as altered or lost. */
     WorkerChoice secondReader(List<Task.Stored> scans) {
         Set<String> first = scans.stream()
-                .flatMap(scan -> scannedBy.getOrDefault(scan.summary(), Set.of()).stream())
+                .flatMap(scan -> authorsOf(scan.summary()).workers().stream())
                 .collect(Collectors.toSet());
         return !first.isEmpty() && session.scheduler.hasWorkerBesides(session.job.name(), first)
                 ? WorkerChoice.avoiding(first)
@@ -175,9 +189,12 @@ public final class Disputes {
         WorkerChoice choice = votes.isEmpty() ? WorkerChoice.any() : WorkerChoice.avoiding(voters(votes));
         return run.apply(choice).thenApply(result -> {
             if (result instanceof ScanResult.Scanned scan) {
-                Set<String> workers = task.base() == null ? choice.authors() : Set.of();
-                votes.add(new Vote(workers, scan.checksum()));
-                scannedBy.put(scan.summary(), workers);
+                Task.Stored base = task.base();
+                Set<String> earlier =
+                        base == null ? Set.of() : authorsOf(base.summary()).workers();
+                var authors = new Authors(Set.copyOf(Sets.union(choice.authors(), earlier)), base == null);
+                votes.add(authors.voteFor(scan));
+                scannedBy.put(scan.summary(), authors);
             }
             return result;
         });
@@ -200,6 +217,10 @@ public final class Disputes {
                                 + chunk.span().first());
             }
         }
+    }
+
+    private Authors authorsOf(Ref summary) {
+        return scannedBy.getOrDefault(summary, Authors.UNKNOWN);
     }
 
     private static Set<String> voters(List<Vote> votes) {

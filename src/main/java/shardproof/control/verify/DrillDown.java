@@ -18,8 +18,11 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
 import shardproof.common.Json;
+import shardproof.common.Refusal;
 import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.Packs;
 import shardproof.control.scans.ScanStage;
@@ -37,6 +40,7 @@ import shardproof.rules.JoinRule;
 import shardproof.rules.Judge;
 import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
+import shardproof.task.Result;
 import shardproof.workstore.Ref;
 
 /**
@@ -276,6 +280,13 @@ public final class DrillDown {
                 : OffenderList.first(parts.stream()
                         .flatMap(part -> part.offenders().read().stream())
                         .limit(cap));
+        // A worker with a lasting fault bears out its own scan, and a new leader does not know whom to avoid.
+        if (totals.getOrDefault(Offender.Kind.ALTERED, 0L) > 0
+                && session.disputes.mayRaise(progress.subject().shard())
+                && listed.read().stream().anyMatch(Offender::differsInNoColumn)) {
+            throw new TaskFailedException(Result.Refused.of(
+                    new Refusal(Code.RESULTS_INCONSISTENT, "a row has two hashes, although no column differs")));
+        }
         boolean truncated = found > listed.size() || !shown.exact();
         return new Progress(
                 progress.subject(), List.of(), new Outcome(shown.drilled(), listed, truncated, totals, shown.exact()));

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
@@ -127,12 +128,66 @@ class OutvotedWorkerTest extends OnSite {
 
     @RepeatedTest(6)
     void aWorkerDoesNotBearOutItsOwnWrongScan() {
+        miscomputing(3, task -> isScanOf(1, task) || isSecondRead(Side.SOURCE, task), 1000);
+
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+    }
+
+    @RepeatedTest(6)
+    void norAScanThatHasInheritedFiles() throws IOException {
+        var faulty = new AtomicBoolean();
         miscomputing(
                 3,
-                task -> isScanOf(1, task) || (task instanceof CompareTask.Extract read && read.side() == Side.SOURCE),
+                task -> faulty.get() && (isScanOf(FileRole.ARCHIVE, task) || isSecondRead(Side.ARCHIVE, task)),
+                1000);
+        site.verify();
+        site.write(archive(1), Row.all(1).reversed());
+        faulty.set(true);
+
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+    }
+
+    @Test
+    void aWrongHashThatItsWorkerBearsOutNamesNoKey() {
+        var secondReads = new AtomicInteger();
+        miscomputing(
+                1,
+                task -> secondReads.get() == 0
+                        && (isScanOf(1, task)
+                                || (isSecondRead(Side.SOURCE, task) && secondReads.incrementAndGet() > 0)),
                 1000);
 
         assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        assertThat(secondReads).hasValue(1);
+    }
+
+    @Test
+    void aSecondReadThatFailsIsLeftToAnotherWorker() throws IOException {
+        site.write(archive(1), Row.altered(1));
+        var misreads = new AtomicInteger();
+        for (String name : NAMES) {
+            Worker.Runner runner = (assignment, context, beforeFile) -> {
+                if (isSecondRead(Side.SOURCE, assignment.task()) && isBad(name)) {
+                    misreads.incrementAndGet();
+                    var own = new WatchedStore();
+                    String path = site.path(source(1)).toString();
+                    own.always(WatchedStore.Moment.BEFORE_READ, path, () -> {
+                        throw new IOException(path + ": its bytes do not match the store's checksum");
+                    });
+                    var misreading =
+                            new TaskContext(api.call(new Request.Context("notes")), own, site.path(name), 2, 1 << 30);
+                    return TaskRunner.run(assignment, misreading, beforeFile);
+                }
+                return TaskRunner.run(assignment, context, beforeFile);
+            };
+            workers.add(
+                    Worker.start(name, api, site.store, site.path(name), 2, Executors.newCachedThreadPool(), runner));
+        }
+        awaitWorkers(_ -> true);
+
+        assertThat(verdicts(site.verify())).containsExactly(VERIFIED, MISMATCH, VERIFIED);
+        assertThat(misreads).hasValue(1);
+        assertThat(warnings()).singleElement().asString().contains("worker " + bad + " is set aside");
     }
 
     @Test
@@ -279,6 +334,10 @@ class OutvotedWorkerTest extends OnSite {
 
     private static boolean isScanOf(int owner, Task<?> task) {
         return task instanceof ScanTask.Scan scan && scan.chunk().owner() == owner;
+    }
+
+    private static boolean isSecondRead(Side side, Task<?> task) {
+        return task instanceof CompareTask.Extract read && read.side() == side;
     }
 
     private void miscomputing(int count, Predicate<Task<?>> which, int errors) {
