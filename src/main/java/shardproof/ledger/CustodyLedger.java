@@ -25,6 +25,7 @@ import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.ForgottenRule;
 import shardproof.rules.custody.MoveRule;
+import shardproof.rules.custody.InheritedLists;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OutdatingRule;
 import shardproof.rules.custody.Proofs;
@@ -343,10 +344,16 @@ final class CustodyLedger {
                                 && custody.heirs().stream()
                                         .anyMatch(heir ->
                                                 Remainder.of(heir).erasures().contains(erasure.id()))
-                        ? custody.opening(erasure.with(Map.of()), act)
+                        ? custody.opening(InheritedLists.handedOn(erasure).with(Map.of()), act)
                         : custody);
             }
         }
+        var lists = new InheritedLists(custodies().toList(), Map.of());
+        jobs.lasting().filter(job -> !job.owed().erasures().isEmpty()).forEach(job -> {
+            Custody before = job.owed();
+            job.custody.owed = before.replacingErasures(copy -> lists.extended(
+                    copy, job.job().name(), before.open().stream().map(owed -> owed.home().folder())));
+        });
     }
 
     /** Has the selections deleted that erasures of these custodies had, and that none has any more. */

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Sha256;
 import shardproof.job.Job;
+import shardproof.job.Locations;
 import shardproof.job.Selector;
 import shardproof.reconcile.LeftOutRows;
 import shardproof.scan.Eraser;
@@ -134,7 +135,7 @@ final class ErasureRules implements AutoCloseable {
             }
             all.addAll(ListIndex.parse(index.get()).sections());
         }
-        for (ListIndex.Section section : all) {
+        for (ListIndex.Section section : ofOrigins(all, list.origins())) {
             if (section.shape().appliesTo(layout) && section.shape().findsIn(layout, section.key())) {
                 var rows = new RowList(Base64.getDecoder().decode(list.key()), section.tenant());
                 rows.set(_ -> false, tenantsOf(section.pieces()));
@@ -143,6 +144,19 @@ final class ErasureRules implements AutoCloseable {
                 ids.add(erasure);
             }
         }
+    }
+
+    /** An archive that the erasure does not know by its folder has only the rows of the jobs from which it was migrated. */
+    private List<ListIndex.Section> ofOrigins(List<ListIndex.Section> all, Set<String> origins) {
+        String folder = Locations.topFolder(layout.archivePath());
+        boolean known = all.stream()
+                .flatMap(section -> section.shape().folders().values().stream())
+                .anyMatch(folder::startsWith);
+        return known || origins.isEmpty()
+                ? all
+                : all.stream()
+                        .filter(section -> !section.shape().folders().keySet().containsAll(origins))
+                        .toList();
     }
 
     /** A bundle brings these names, and could make them up. */

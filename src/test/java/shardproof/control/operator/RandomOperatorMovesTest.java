@@ -155,6 +155,8 @@ class RandomOperatorMovesTest {
             a remainder is sought under the names from before a rewrite | START 1 67, ERASE 4 6, REWRITE 0 102, CARRY_OUT 0 84, TOP_UP 2 38
             a home does not follow a move once its loss is accepted | START 4 10, LOSE 2 63, TOP_UP 4 106, REWRITE 0 17, MEND 8 3
             or the migration after that | LOSE 0 65, REWRITE 3 88, ACCEPT 10 75, MIGRATE 10 92
+            a migration takes over another table's list, and passes a loss | START 4 30, ERASE 0 10, ERASE 0 117, WITHDRAW 0 1, PUT_BACK 0 1, MIGRATE 0 29
+            so do a second one, and an audit that follows it | START 4 30, ERASE 0 10, ERASE 0 117, WITHDRAW 0 1, PUT_BACK 0 1, MIGRATE 0 29, MIGRATE 0 31, ROLL_BACK 0 4
             """)
     void whatTheHuntFoundStaysFixed(String name, String moves) {
         assertThat(failure(moves)).as(name).isNull();

@@ -8,6 +8,7 @@ import com.google.common.collect.Sets;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -54,6 +55,9 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
     void list() {
         if (total.isToBeRecorded() && !(total.left.isEmpty() && total.obligations.isEmpty())) {
             ErasedList own = await(new RowLists(scanned).of(stored, key));
+            if (Set.copyOf(selector.folders().values()).size() > 1) {
+                own = own.withJobs(selector.folders().keySet());
+            }
             total.list = total.list == null ? own : total.list.plus(own);
         }
     }

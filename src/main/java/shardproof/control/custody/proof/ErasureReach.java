@@ -22,6 +22,7 @@ import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.Home;
+import shardproof.rules.custody.InheritedLists;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.Provable;
 
@@ -45,12 +46,19 @@ record ErasureReach(ScanStage sides, ScanStage.Archive archive, Map<String, Home
                             ? Futures.done()
                             : reaches(keeper).thenAccept(reaches -> {
                                 if (reaches) {
-                                    all.addAll(others);
+                                    all.addAll(Lists.transform(others, InheritedLists::handedOn));
                                     others.forEach(each -> known.add(each.id()));
                                 }
                             });
                 })
-                .thenApply(done -> new OpenErasures(List.copyOf(all), own.custody()));
+                .thenApply(done -> new OpenErasures(withOrigins(all), own.custody()));
+    }
+
+    private List<Erasure> withOrigins(List<Erasure> copies) {
+        var lists = new InheritedLists(sides.session().ledger.custodies(), moving);
+        return copies.stream()
+                .map(copy -> lists.extended(copy, job().job().name(), Stream.of(job().home(null).folder())))
+                .toList();
     }
 
     /** Whether the scanned job reads only files of this home. A job that names the home says what it skips today. */
