@@ -533,6 +533,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [The gate counted an abandoned copy while erased rows were back](home-stays-behind-refused-verify.md) (**left open**)
 - [Owed rows were sought at an old path, or under old names](home-stays-behind-rewrite.md)
 - [Owed rows did not follow a move while their source differed](home-stays-while-sides-differ.md)
+- [A migration took over another table's list of erased rows](migration-takes-other-tables-list.md)
 - [Erased rows passed whenever their remainder was found first](returned-rows-hide-behind-a-remainder.md)
 - [A job with swapped sides lists a released key as `extra`](swapped-job-lists-released-key.md)
 - [A top-up lost hold of a release that an earlier erasure had shaped](top-up-loses-release-from-an-erasure.md)

@@ -24,8 +24,8 @@ import shardproof.rules.custody.AdviceRule;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.ForgottenRule;
-import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.InheritedLists;
+import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OutdatingRule;
 import shardproof.rules.custody.Proofs;
@@ -352,7 +352,9 @@ final class CustodyLedger {
         jobs.lasting().filter(job -> !job.owed().erasures().isEmpty()).forEach(job -> {
             Custody before = job.owed();
             job.custody.owed = before.replacingErasures(copy -> lists.extended(
-                    copy, job.job().name(), before.open().stream().map(owed -> owed.home().folder())));
+                    copy,
+                    job.job().name(),
+                    before.open().stream().map(owed -> owed.home().folder())));
         });
     }
 

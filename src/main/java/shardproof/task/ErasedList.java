@@ -25,7 +25,10 @@ import shardproof.job.Job;
  * @param origins in one job's copy, those of the {@code jobs} whose rows have come to its archive; empty if that is unknown
  */
 public record ErasedList(
-        String key, List<String> indexes, @Nullable String placing, Map<Integer, Long> rows,
+        String key,
+        List<String> indexes,
+        @Nullable String placing,
+        Map<Integer, Long> rows,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> jobs,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> origins) {
     public ErasedList {
