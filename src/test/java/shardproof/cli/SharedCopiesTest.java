@@ -1,11 +1,13 @@
 package shardproof.cli;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.common.KnownBug;
 import tools.jackson.databind.JsonNode;
 
 /** Two jobs never count on one archived copy of equal rows. Each file has one row. */
@@ -186,6 +189,114 @@ class SharedCopiesTest {
         assertThat(site.run("audit", merged).expect(3).out()).contains("second copy");
         assertRefused(merged, "--moved");
         assertThat(site.run("audit", merged).expect(3).out()).contains("second copy");
+    }
+
+    @Test
+    void anAcceptedLossMovesNoRowOntoAnotherJobsCopy() throws Exception {
+        certifyTwoRowsAndReleaseATwin(REPEATING);
+        Path merged = job("j", "j", "new", range(0, 5));
+
+        site.run("verify", merged, "--moved").expect(3);
+        site.run("erase", merged, "--gone", "--shards", 0, "--reason", "the second row is lost")
+                .expect(0);
+
+        assertThat(site.run("audit", merged).expect(3).out()).contains("second copy");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, false", "0, true"})
+    void norDoesAnEditOfTheJob(int from, boolean unique) throws Exception {
+        certifyTwoRowsAndReleaseATwin("unique: " + unique);
+        write("new/second", 2);
+        Path merged = job("j", "j", "new", range(from, 5).replace(REPEATING, "unique: " + unique));
+
+        assertRefused(merged, "--moved");
+
+        assertThat(site.run("audit", merged).expect(3).out()).contains("second copy");
+    }
+
+    /** The first archive is then gone, and the second has only the twin. */
+    private void certifyTwoRowsAndReleaseATwin(String ofTwin) throws Exception {
+        write("j/second", 2);
+        write("arc/second", 2);
+        Path first = job("j", "j", "arc", range(0, 5));
+        Files.writeString(first, Files.readString(first).replace("rows: 1", "rows: 2"));
+        site.run("verify", first).expect(0);
+        site.run("certificate", first, "--shard", 0).expect(0);
+        Files.move(root.resolve("j"), root.resolve("deleted"));
+        write("new/first", 1);
+        release(job("k", "k", "new", range(0, 2).replace(REPEATING, ofTwin)));
+        Files.move(root.resolve("arc"), root.resolve("discarded"));
+    }
+
+    @Test
+    @KnownBug("after a migration, the late rows of one job stop those of the other")
+    void afterAMigrationBothJobsTakeLateRows() throws Exception {
+        release(job("j", "j", "arc", REPEATING));
+        write("new/first", 1);
+        Path migration = job("m", "arc", "new", REPEATING);
+        release(migration);
+        write("new/late", 2);
+        write("arc/late", 2);
+        release(migration);
+        write("new/later", 3);
+        write("j/later", 3);
+
+        assertPasses(job("j", "j", "new", REPEATING));
+    }
+
+    @Test
+    @KnownBug("a migration knows the old archive only by its name")
+    void aMigrationFromAnotherNameOfTheArchiveIsReleasedAgain() throws Exception {
+        release(job("j", "j", "arc", REPEATING));
+        Files.move(root.resolve("arc"), root.resolve("old"));
+        Files.createSymbolicLink(root.resolve("arc"), root.resolve("old"));
+        write("new/first", 1);
+        Path migration = job("m", "old", "new", REPEATING);
+        Result first = site.run("verify", migration, "--release", "--shards", 0);
+        checkState(first.exitCode() == 0, "%s", first);
+
+        assertPasses(migration);
+    }
+
+    @Test
+    @KnownBug("two jobs have the same files only if they cut them into the same shards and pages")
+    void aTrialOfTheSameFilesInOtherShardsStopsNoRelease() throws Exception {
+        for (int id : List.of(0, 1)) {
+            write("cut/%d/rows".formatted(id), id);
+        }
+        write("arc/second", 0);
+        Path trial = job("trial", "cut", "arc", REPEATING);
+        Files.writeString(trial, Files.readString(trial).replace("rows: 1", "rows: 2"));
+        site.run("verify", trial);
+        checkState(site.run("certificate", trial, "--shard", 0).exitCode() == 0);
+        Path sharded = job("j", "cut", "arc", REPEATING + "\nshards: {count: 2, column: id, rule: modulo}");
+        Files.writeString(root.resolve("counts.csv"), "shard,rows\n0,1\n1,1\n");
+        Files.writeString(
+                sharded, Files.readString(sharded).replace("cut/, rows: 1", "'cut/{shard}/', rows: counts.csv"));
+
+        assertPasses(sharded);
+    }
+
+    @Test
+    void jobsWithUniqueKeysShareACopy() throws Exception {
+        Path first = job("j", "j", "arc", "");
+        release(first);
+        write("new/first", 1);
+        release(job("k", "k", "new", ""));
+        write("m/twin", 1);
+        release(job("m", "m", "arc", ""));
+
+        Path merged = job("j", "j", "new", "");
+
+        site.run("verify", merged, "--moved").expect(0);
+        site.run("audit", "--all").expect(0);
+    }
+
+    private void assertPasses(Path job) {
+        Result gate = site.run("verify", job, "--release", "--shards", 0);
+        checkState(gate.exitCode() == 0 || (gate.out() + gate.err()).contains("second copy"), "%s", gate);
+        gate.expect(0);
     }
 
     private void assertRefused(Object... arguments) {

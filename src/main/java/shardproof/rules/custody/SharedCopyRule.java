@@ -14,6 +14,7 @@ import shardproof.common.Refusal;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.rules.Decision;
+import shardproof.rules.Placing;
 
 /**
  * The {@link SecondCopyRule} between jobs. A verdict gives each archive row of its shard to one of the job's own rows. Where keys
@@ -35,7 +36,11 @@ public final class SharedCopyRule {
     private final Set<String> owedArchives;
 
     /** Obligations of one job with the same terms and home. A job has thousands, so their scopes are compared only once. */
-    private record Alike(Obligation first, boolean placedAlike, ImmutableListMultimap<Integer, Obligation> byShard) {}
+    private record Alike(
+            Obligation first,
+            boolean inRange,
+            boolean placedAlike,
+            ImmutableListMultimap<Integer, Obligation> byShard) {}
 
     /** {@code all} has the custodies of all jobs. */
     public SharedCopyRule(Job job, Custody own, List<Custody> all) {
@@ -52,12 +57,14 @@ public final class SharedCopyRule {
         owedArchives = own.open().stream()
                 .flatMap(owed -> Stream.concat(Stream.of(firstArchive(owed)), owed.home().vacated().stream()))
                 .collect(Collectors.toSet());
-        others = all.stream().flatMap(this::group).toList();
+        boolean keysRepeat = job.keysRepeat()
+                || own.open().stream().anyMatch(owed -> owed.terms().keysRepeat());
+        others = all.stream().flatMap(custody -> group(custody, keysRepeat)).toList();
     }
 
     /** One obligation for each kind that could stop a shard of the job, wherever its home is. */
     public List<Obligation> kinds() {
-        return Lists.transform(others, Alike::first);
+        return others.stream().filter(Alike::inRange).map(Alike::first).toList();
     }
 
     /** Whether the names show that the job's archive may have files of the obligation's home. */
@@ -71,9 +78,13 @@ public final class SharedCopyRule {
      * @param chosen accepts some of the {@link #kinds}
      */
     public Stream<Obligation> rivals(int shard, Decision.Source source, Predicate<Obligation> chosen) {
+        return rivals(shard, source, alike -> alike.inRange() && chosen.test(alike.first()), true);
+    }
+
+    private Stream<Obligation> rivals(int shard, Decision.Source source, Predicate<Alike> chosen, boolean placedAsNow) {
         return others.stream()
-                .filter(alike -> source.shardRows().count() > 0 && chosen.test(alike.first()))
-                .flatMap(alike -> (alike.placedAlike()
+                .filter(alike -> source.shardRows().count() > 0 && chosen.test(alike))
+                .flatMap(alike -> (placedAsNow && alike.placedAlike()
                                 ? alike.byShard().get(shard)
                                 : alike.byShard().values())
                         .stream())
@@ -91,11 +102,23 @@ public final class SharedCopyRule {
     /** The same for the shard's owed rows, if they were last found in another archive. Two archives may have become one since. */
     public @Nullable Refusal ofMovedRows(int shard) {
         return own.open(shard).stream()
-                .filter(owed -> !isInArchive(owed))
-                .flatMap(owed -> Stream.ofNullable(sourceOf(owed)))
-                .flatMap(source -> Stream.ofNullable(ofSource(shard, source)))
+                .filter(owed -> !others.isEmpty() && !isInArchive(owed))
+                .flatMap(this::rivalsOf)
                 .findFirst()
+                .map(SharedCopyRule::refusal)
                 .orElse(null);
+    }
+
+    /** The job may have had another range or rule when it certified the rows. */
+    private Stream<Obligation> rivalsOf(Obligation owed) {
+        boolean inRange =
+                ProofRule.includes(job.range(), job.columns(), owed.terms().range());
+        return Stream.ofNullable(sourceOf(owed))
+                .flatMap(source -> rivals(
+                        owed.shard(),
+                        source,
+                        alike -> (alike.inRange() || !inRange) && isInArchive(alike.first()),
+                        Placing.of(job).equals(owed.terms().placing())));
     }
 
     /** For a rival whose home is the job's archive. */
@@ -114,9 +137,9 @@ public final class SharedCopyRule {
                         .formatted(nameOf(rival), rival.home().folder(), SecondCopyRule.WHY, withdrawal(rival)));
     }
 
-    private Stream<Alike> group(Custody custody) {
+    private Stream<Alike> group(Custody custody, boolean keysRepeat) {
         List<Obligation> binding = custody.obligations().stream()
-                .filter(owed -> owed.isOpen() && SecondCopyRule.binds(job.keysRepeat(), owed))
+                .filter(owed -> owed.isOpen() && SecondCopyRule.binds(keysRepeat, owed))
                 .filter(owed -> own.find(owed.id()) == null && !isOfMigration(owed, custody))
                 .toList();
         return Multimaps.index(
@@ -129,10 +152,10 @@ public final class SharedCopyRule {
                     Obligation first = alike.iterator().next();
                     return new Alike(
                             first,
+                            !Scopes.areDisjoint(job, first.shard(), first),
                             Scopes.areDisjoint(job, first.shard() + 1, first),
                             Multimaps.index(alike, Obligation::shard));
-                })
-                .filter(alike -> !Scopes.areDisjoint(job, alike.first().shard(), alike.first()));
+                });
     }
 
     /** Whether either job takes the other's archive as its source. A repeated release names its new archive, and owes no more. */

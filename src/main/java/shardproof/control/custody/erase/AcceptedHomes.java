@@ -13,6 +13,7 @@ import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Proofs;
+import shardproof.rules.custody.SharedCopyRule;
 
 /** A loss keeps a home from following its archive to another path, names or units. It follows once the loss is accepted. */
 final class AcceptedHomes {
@@ -27,8 +28,11 @@ final class AcceptedHomes {
                 .map(Heir::id)
                 .collect(Collectors.toSet());
         Set<String> proved = job.custody().forebears(heir -> whole.contains(heir.id()));
+        var shared = new SharedCopyRule(
+                job.job(), job.custody(), log.session().ledger.custodies());
         Map<String, Home> homes = job.custody().open().stream()
                 .filter(owed -> proved.contains(owed.id()) && !ProofRule.readsAsHome(job.job(), owed))
+                .filter(owed -> shared.ofMovedRows(owed.shard()) == null)
                 .collect(Collectors.toMap(Obligation::id, _ -> here));
         return homes.isEmpty()
                 ? Futures.done()

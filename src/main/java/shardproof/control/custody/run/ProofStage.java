@@ -31,6 +31,7 @@ import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Proofs;
 import shardproof.rules.custody.Provable;
+import shardproof.rules.custody.SharedCopyRule;
 import shardproof.task.Result;
 
 /**
@@ -64,6 +65,8 @@ final class ProofStage {
         List<Integer> withoutSource = new ArrayList<>();
         List<Integer> moving = new ArrayList<>();
         Map<Integer, HeirSearch.EqualSides> equal = new TreeMap<>();
+        var shared = new SharedCopyRule(
+                job.job(), job.custody(), sides.session().ledger.custodies());
         for (int shard : judged) {
             CompletableFuture<ShardComparison> found = requireNonNull(compared.get(shard));
             if (job.custody().open(shard).isEmpty()) {
@@ -76,7 +79,7 @@ final class ProofStage {
             } else if (!found.isCompletedExceptionally()
                     && (!found.join().facts().differs() || found.join().facts().topUp() != null)) {
                 equal.put(shard, equalSides(found.join()));
-            } else if (wasCompared(found) && hasAnotherHome(shard)) {
+            } else if (wasCompared(found) && hasAnotherHome(shard) && shared.ofMovedRows(shard) == null) {
                 moving.add(shard);
             }
         }
