@@ -16,6 +16,7 @@ import fleet_runs
 import leaks
 import planted
 import record
+import rollback
 from api import Access
 from nemesis import Nemesis
 from nodes import Cluster, Stuck
@@ -42,9 +43,13 @@ def run(options: argparse.Namespace) -> int:
             nemesis.equip(kinds, ends)
             cluster.recover()
             workload.start(options.operators)
+            if options.catalog:
+                workload.keep_catalog(cluster.work)
             with recorder.operation("load"):
                 nemesis.run(options.faults, kinds)
             workload.finish()
+            if options.rollback:
+                rollback.play(cluster, recorder, options.dir)
             cluster.stop()
             leaks.search(cluster, options.dir, recorder)
         except Stuck as stuck:
@@ -102,6 +107,7 @@ def prepare(options: argparse.Namespace) -> tuple[Path, record.Recorder]:
     if options.dir.exists() and any(options.dir.iterdir()):
         sys.exit(f"{options.dir}: give an empty or new folder")
     options.dir.mkdir(parents=True, exist_ok=True)
+    os.environ["XDG_STATE_HOME"] = str(options.dir / "state")
     return fixed_build(options.launcher), record.Recorder(options.dir / RECORD)
 
 
@@ -139,6 +145,8 @@ def main() -> int:
         help="such as 'pause leader,fill *' (default: the quick ones that need nothing of the machine)",
     )
     here.add_argument("--servers", action="store_true", help="keep the inputs in S3, tables and a database")
+    here.add_argument("--catalog", action="store_true", help="also keep a large archive, and harm its catalog")
+    here.add_argument("--rollback", action="store_true", help="end by rolling back all disks and the work store")
     here.set_defaults(do=run)
     remote = commands.add_parser(
         "load", parents=[common, seeded], help="load a cluster that you harm yourself, and check"

@@ -11,6 +11,7 @@ from typing import Any
 
 import conduct
 import debts
+import lineage
 import losses
 import obligations
 from documents import flaw, statement
@@ -70,15 +71,17 @@ def report(entries: list[Json]) -> int:
 def check(entries: list[Json]) -> list[Violation]:
     violations = [
         *_whole_run(entries),
-        *(
-            Violation(*found)
-            for found in (*conduct.check(entries), *losses.check(entries), *obligations.check(entries))
+        *(Violation(*found) for rules in (conduct, lineage, losses, obligations) for found in rules.check(entries)),
+        *_rising(
+            "checkpoints kept",
+            [(e, e["reply"]["entries"]) for e in entries if e["op"] == "checkpoints" and "reply" in e],
         ),
     ]
     by_job: dict[str, list[Json]] = defaultdict(list)
     for entry in entries:
         by_job[entry.get("job", "")].append(entry)
     wipes = [entry for entry in entries if entry.get("kind") in WORK_STORE_LOSSES]
+    spoilers = list(filter(spoils_scans, entries))
     recoveries = [entry for entry in entries if entry["op"] == "recover"]
     violations += (Violation(*found) for found in debts.check(entries, wipes + recoveries))
     for job in (entry for entry in entries if entry["op"] in ("job", "passing job")):
@@ -88,7 +91,7 @@ def check(entries: list[Json]) -> list[Violation]:
         replies = [entry for entry in by_job[job["job"]] if "reply" in entry]
         violations += _ledger_order(replies)
         deletions = [entry for entry in by_job[job["job"]] if entry["op"] == "delete-released"]
-        violations += _work_done_once(job | {"deletions": deletions}, replies, writes, wipes, recoveries)
+        violations += _work_done_once(job | {"deletions": deletions}, replies, writes, spoilers, recoveries)
         around = job | {
             "deletions": deletions,
             "elsewhere": _changes_elsewhere(job, entries),
@@ -99,6 +102,10 @@ def check(entries: list[Json]) -> list[Violation]:
         for shard in range(job["shards"]):
             violations += _shard(around, shard, replies, Timeline(job, writes, shard), recoveries)
     return violations
+
+
+def spoils_scans(entry: Json) -> bool:
+    return bool(entry["op"] == "fault" and entry["kind"].startswith(("bad worker", *WORK_STORE_LOSSES)))
 
 
 def _changes_elsewhere(job: Json, entries: list[Json]) -> list[Json]:
@@ -229,7 +236,7 @@ def _work_done_once(
 ) -> Iterator[Violation]:
     """The files are tiny: the archive and each shard are one scan, and each write calls for one more. A
     recovery has the archive read again, in which a file that was written later may have a scan of its own. Only a wiped
-    work store excuses any other. Each verify that leaves every shard with a verdict clears the account.
+    work store or a bad worker excuses any other. Each verify that leaves every shard with a verdict clears the account.
 
     A deletion that leaves some of a shard's released files calls for one scan of those, which inherits them all. It
     comes with the shard's next verdict, and so only in a run for which something else has changed."""

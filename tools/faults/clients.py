@@ -53,7 +53,7 @@ class HttpClient(Client):
         self._api = Api(access)
 
     def status(self, data: Dataset, server: str | None = None, pass_on: bool = False) -> Json:
-        with self.operation("status", job=data.name, server=server) as entry:
+        with self.operation("status", job=data.name, server=server, passOn=pass_on) as entry:
             body = {"name": data.name, "job": data.job, "offenders": True}
             if server is None:
                 entry["reply"] = self._api.call("status", body, READ_TIMEOUT_S)
@@ -164,6 +164,24 @@ class HttpClient(Client):
         with self.operation("identity") as entry:
             reply = self._api.call("overview", {}, READ_TIMEOUT_S)
             entry["reply"] = {"id": reply["id"], "publicKey": reply["publicKey"]}
+
+    def checkpoints(self, seen: list[Json]) -> list[Json]:
+        """Shows these to the ledger, and returns its present one if it answers."""
+        with self.operation("checkpoints") as entry:
+            reply = self._api.call("checkpoints", {"seen": seen, "elsewhere": []}, READ_TIMEOUT_S)
+            entry["reply"] = {
+                "standings": [each["standing"] for each in reply["seen"]],
+                "rolledBack": reply.get("rolledBack", False),
+                "entries": reply["current"]["entries"],
+            }
+            return [reply["current"]]
+        return []
+
+    def members(self) -> None:
+        with self.operation("list members") as entry:
+            entry["reply"] = {
+                "names": [node["name"] for node in self._api.call("members", {}, READ_TIMEOUT_S)["nodes"]]
+            }
 
     def workers(self) -> list[str]:
         try:

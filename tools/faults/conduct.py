@@ -9,6 +9,8 @@ from documents import statement
 from record import Json
 
 MAJORITY_ANSWERS_S = 20
+# What the upgrade steps ask a supervisor to allow between SIGTERM and SIGKILL.
+WORKER_STOPS_S = 30
 
 
 def check(entries: list[Json]) -> Iterator[tuple[str, str]]:
@@ -38,6 +40,8 @@ def check(entries: list[Json]) -> Iterator[tuple[str, str]]:
     for entry in entries:
         if entry["op"] == "terminate" and entry["code"] != 0:
             yield "a worker stops cleanly", f"line {entry['line']}: {entry['node']} exited with {entry['code']}"
+        elif entry["op"] == "terminate" and entry["returned"] - entry["invoked"] > WORKER_STOPS_S:
+            yield "a worker stops cleanly", f"line {entry['line']}: {entry['node']} took over {WORKER_STOPS_S} s"
 
 
 def _silences(entries: list[Json]) -> Iterator[str]:

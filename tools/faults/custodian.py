@@ -24,17 +24,25 @@ class Refused(Exception):
 
 
 class Custodian:
-    def __init__(self, table: Table, client: HttpClient, recorder: Recorder) -> None:
+    def __init__(
+        self,
+        table: Table,
+        client: HttpClient,
+        recorder: Recorder,
+        files: dict[str, list[Row]] | None = None,
+        first_day: int = 0,
+    ) -> None:
         self._table = table
         self._client = client
         self._recorder = recorder
         self._dice = random.Random(table.name)
-        self._files = sound_files()
+        self._files = files or sound_files()
+        self._audited_as = ""
         self._acts: list[tuple[str, Json, str]] = []
-        with recorder.operation("custodian", table=table.name, files=dict(self._files)):
+        with recorder.operation("custodian", table=table.name, files=dict(self._files), firstDay=first_day):
             for path, rows in self._files.items():
                 self._table.put(path, rows)
-        self._job = table.job(live=False)
+        self._job = table.job(live=False) | ({"range": {"column": "day", "from": str(first_day)}} if first_day else {})
 
     def story(self) -> Iterator[bool]:
         """Yields after each step. Every step has a workspace of its own, so they may come in any order."""
@@ -123,8 +131,9 @@ class Custodian:
         run = self._call("verify", {"job": self._job, "shards": list(range(SHARDS))}, uuid.uuid4().hex)["run"]
         self._recorder.note("custodian verdicts", table=self._table.name, output=self._finished(self._table.name, run))
 
-    def _audit(self) -> None:
-        audit = self._call("audit", {"job": self._job}, uuid.uuid4().hex)
+    def _audit(self, **options: float) -> None:
+        audit = self._call("audit", {"job": self._job, **options}, uuid.uuid4().hex)
+        self._audited_as = audit["job"]["name"]
         self._table.compact(self._dice.choice([path for path in self._files if path.startswith("archive/")]))
         self._finished(audit["job"]["name"], audit["run"])
         signed = base64.b64decode(self._call("audit-record", {"name": audit["job"]["name"]})["bytes"]).decode()
@@ -138,10 +147,14 @@ class Custodian:
             time.sleep(0.05)
         return status
 
-    def _call(self, path: str, body: Json, key: str | None = None) -> Json:
+    def _call(self, path: str, body: Json, key: str | None = None, about: str | None = None) -> Json:
+        """A request `about` another job is not replayed."""
         deadline = time.monotonic() + PATIENCE_S
-        while "output" not in (entry := self._client.send(f"custodian {path}", self._table.name, path, body, key)):
+        op = f"neighbour {path}" if about else f"custodian {path}"
+        while "output" not in (entry := self._client.send(op, about or self._table.name, path, body, key)):
             if entry["status"] not in (0, 421, 503):
+                if about:
+                    raise NoAnswer(entry["status"], entry["error"])
                 raise Refused
             if time.monotonic() > deadline:
                 raise NoAnswer(entry["status"], entry["error"])

@@ -22,14 +22,16 @@ def check(entries: list[Json], losses: list[Json]) -> Iterator[tuple[str, str]]:
     for entry in (entry for entry in entries if entry["op"].startswith("custodian")):
         if entry["op"] == "custodian":
             lost_at = min((e["invoked"] for e in losses if e["returned"] > entry["invoked"]), default=math.inf)
-            debts[entry["table"]] = Debt(entry["files"], key, lost_at)
+            debts[entry["table"]] = Debt(entry, key, lost_at)
         for rule, what in debts[entry["table"]].replay(entry):
             yield rule, f"line {entry['line']}: {what}"
 
 
 class Debt:
-    def __init__(self, files: Files, public_key: str | None, lost_at: float) -> None:
-        self._files = files
+    def __init__(self, start: Json, public_key: str | None, lost_at: float) -> None:
+        self._table = start["table"]
+        self._files: Files = start["files"]
+        self._first_day = start.get("firstDay", 0)
         self._public_key = public_key
         self._lost_at = lost_at
         self._excused = False
@@ -54,6 +56,8 @@ class Debt:
             yield from self._act(step, entry["request"], output) if "act" in output else self._needless(output)
         elif step == "findings":
             yield from self._audit(output["signed"])
+        elif step == "neighbour":
+            yield from self._neighbours_gate(output)
         elif step == "history":
             yield from self._history(output["events"])
         elif step == "verdicts":
@@ -84,6 +88,15 @@ class Debt:
         yield from self._genuine(outcome["signed"]["receipt"])
         self._owed.update(self._rows("source/", shard))
         self._releases[shard] += 1
+
+    def _neighbours_gate(self, answer: Json) -> Broken:
+        """It waives every table that is unproved. This one's owed rows may have no other copy than in that source."""
+        archived = {row for shard in range(SHARDS) for row in self._rows("archive/", shard)}
+        at_home = self._owed <= archived
+        if not answer["refusal"] and self._table not in answer["waivers"]:
+            yield from [] if at_home else [("no pass beside a loss", self._owed - archived)]
+        elif all(map(self._is_whole, range(SHARDS))):
+            yield from self._needless(answer)
 
     def _act(self, step: str, request: Json, output: Json) -> Broken:
         act = output["act"]
@@ -129,7 +142,8 @@ class Debt:
 
     def _is_whole(self, shard: int) -> bool:
         due = {row for row in self._owed if row[0] % SHARDS == shard} | set(self._rows("source/", shard))
-        return self._remainder(due) == self._remainder(self._rows("archive/", shard))
+        left = self._remainder(due)
+        return left == self._remainder(self._rows("archive/", shard)) and len({row[:2] for row in left}) == len(left)
 
     def _remainder(self, rows: Iterable[Row]) -> Counter[Row]:
         """What the open erasures leave of these rows."""
@@ -143,7 +157,7 @@ class Debt:
 
     def _rows(self, folder: str, shard: int) -> list[Row]:
         held = (row for path, rows in self._files.items() if path.startswith(folder) for row in rows)
-        return [row for row in map(tuple[Any, ...], held) if row[0] % SHARDS == shard]
+        return [row for row in map(tuple[Any, ...], held) if row[0] % SHARDS == shard and row[3] >= self._first_day]
 
     def _needless(self, refusal: Json) -> Broken:
         if not self._excused and refusal.get("code") != "try-again":

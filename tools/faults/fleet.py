@@ -16,6 +16,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
+import bad_workers
 from api import Api, NoAnswer
 from fleet_store import BYTES_A_SECOND, WORK, WRITES, FleetStore, key_id
 from machines import Throttle
@@ -26,7 +27,6 @@ JOB = "tallybook-revisions"
 VERDICTS = ("VERIFIED", "MISMATCH")
 # The proxies give this name to whatever is not a node.
 CLIENT = ""
-AGENT = "flip-hash.jar"
 MOST_REPEATS = 3
 # Several clusters share a few cores. These flags save a third of a control node's CPU time.
 CONTROL_JVM = "-Xmx400m -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1 -XX:+UseSerialGC"
@@ -111,7 +111,8 @@ class Fleet:
         for node in self.cluster.nodes:
             self.equip(node)
         if scenario.flips_a_hash:
-            self.workers[0].java_option += f" -javaagent:{folder.parent / AGENT}"
+            bad_workers.infect(self.workers[0], folder.parent)
+            bad_workers.order(self.workers[0], 100)
 
     def equip(self, node: Node) -> None:
         """Prepares a node that has not run yet."""
@@ -303,7 +304,7 @@ class Fleet:
             raise Stuck(exits[0])
         if self.scenario.harms_disks and not any(n.throttle and n.throttle.hindered() for n in self.cluster.nodes):
             raise Stuck("the node never used its disk")
-        if self.scenario.flips_a_hash and "FLIPPED" not in (self._folder / f"{self.workers[0].name}.log").read_text():
+        if self.scenario.flips_a_hash and not bad_workers.flips(self.workers[0]):
             raise Stuck("no bit was flipped")
 
     def _watch(self, server: str) -> None:

@@ -16,7 +16,8 @@ from multiprocessing.connection import wait
 from pathlib import Path
 from tempfile import mkdtemp
 
-from fleet import AGENT, Fleet, Outcome, Scenario
+from bad_workers import build_agent
+from fleet import Fleet, Outcome, Scenario
 from fleet_scenarios import SCENARIOS, undisturbed
 from fleet_store import INDEX, index
 
@@ -73,11 +74,7 @@ class Runs:
                 subprocess.run([self.launcher, "generate", *options], check=True, stdout=subprocess.DEVNULL)
                 index(table)
             if scenario.flips_a_hash:
-                tools = Path(subprocess.check_output([self.launcher, "--java-home"], text=True).strip(), "bin")
-                (self.folder / "manifest").write_text("Premain-Class: FlipHash\n")
-                run = partial(subprocess.run, cwd=self.folder, check=True)
-                run([tools / "javac", "-d", ".", Path(__file__).resolve().with_name("FlipHash.java")])
-                run([tools / "jar", "cfm", AGENT, "manifest", "FlipHash.class"])
+                build_agent(self.launcher, self.folder)
 
     def _play_all(self, waiting: list[tuple[str, Scenario, int]]) -> list[int]:
         running: dict[multiprocessing.process.BaseProcess, tuple[str, Scenario, Path]] = {}

@@ -178,7 +178,7 @@ def flip_reads(fleet: Fleet, share: float) -> None:
 
 
 def flip_hash(fleet: Fleet) -> None:
-    """One bit of one row's hash flips in one worker, once, by FlipHash.java."""
+    """One bit of one row's hash flips in one worker, once, by BadWorker.java."""
 
 
 def slow_leader_disk(fleet: Fleet, delay_s: float) -> None:

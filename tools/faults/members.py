@@ -38,8 +38,9 @@ class Members:
         cluster.drop_control(leaving)
         try:
             self._dice.choice([leaving.roll_back, leaving.wipe, leaving.kill])()
-            leaving.start()
-            wait_for(f"{leaving.name} to know that it was removed", lambda: cluster.knows_its_removal(leaving))
+            with self._recorder.operation("removed node", server=cluster.server(leaving)):
+                leaving.start()
+                wait_for(f"{leaving.name} to know that it was removed", lambda: cluster.knows_its_removal(leaving))
         finally:
             leaving.kill()
         cluster.keep_settings(False)
@@ -48,12 +49,13 @@ class Members:
         deadline = time.monotonic() + 2 * RECOVERY_PATIENCE_S
         while True:
             published = self._rosters()
-            command = self._start(words)
-            if harm:
-                self._strike(command, published, harm)
-                harm = None
-            complaint = command.communicate()[1]
-            self._recorder.note("members", words=words, status=command.returncode, complaint=complaint)
+            with self._recorder.operation("members", words=words) as entry:
+                command = self._start(words)
+                if harm:
+                    self._strike(command, published, harm)
+                    harm = None
+                complaint = command.communicate()[1]
+                entry.update(status=command.returncode, complaint=complaint)
             if command.returncode == 0:
                 return
             if time.monotonic() > deadline or not any(cause in complaint for cause in PASSING):

@@ -9,6 +9,7 @@ from fnmatch import fnmatchcase
 from functools import partial
 from pathlib import Path
 
+from bad_workers import BadWorkers
 from checker import WORK_STORE_LOSSES
 from hardships import Hardships
 from machines import HUNG_S, Clock, Throttle, small_disk
@@ -32,6 +33,7 @@ ON_REQUEST = (
     "* without restarts",
     "* amid forget",
     "change members *",
+    "bad worker *",
     SWELLING,
 )
 # Nothing may be answered while these last. A cut is not among them, since a proxy may fail to find a connection's owner.
@@ -66,7 +68,8 @@ class Nemesis:
         self._minority = len(cluster.controls) // 2
         self._kinds: list[str] = []
         self._mounts = ExitStack()
-        self._members = Members(cluster, recorder, self._dice, self._equip)
+        self._members = Members(cluster, recorder, self._dice, self._welcome)
+        self._bad_workers = BadWorkers(cluster, recorder, self._dice)
         self._work = FolderStore(cluster.work)
 
     def choose(self, patterns: list[str] | None) -> list[str]:
@@ -83,8 +86,14 @@ class Nemesis:
         self._kinds, self._mounts = kinds, mounts
         if self._deals("fill"):
             mounts.enter_context(small_disk(self._cluster.work))
+        if self._deals("bad worker"):
+            self._bad_workers.equip(self._folder)
         for node in self._cluster.nodes:
             self._equip(node)
+
+    def _welcome(self, control: Node) -> None:
+        self._equip(control)
+        self._workload.watch(self._cluster.server(control))
 
     def _equip(self, node: Node) -> None:
         if self._deals("fill"):
@@ -237,6 +246,9 @@ class Nemesis:
             "recover on the wrong node": lambda: hardships.recover_on_wrong_node(self._followers[: self._minority + 1]),
             "kill leader amid forget": partial(self._forget, Node.kill),
             "pause leader amid forget": partial(self._forget, Node.pause),
+            "bad worker flips single hashes": self._bad_workers.flip_single_hashes,
+            "bad worker flips hashes throughout": partial(self._bad_workers.err_throughout, "hashes"),
+            "bad worker misreads throughout": partial(self._bad_workers.err_throughout, "reads"),
         }
 
     def _exchange(self, harm: Callable[[], None]) -> None:

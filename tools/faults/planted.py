@@ -275,7 +275,7 @@ def history_rewritten_behind_a_slow_read(entries: Record) -> None:
 
 
 def scan_redone(entries: Record) -> None:
-    entries[:] = [entry for entry in entries if entry.get("kind") not in checker.WORK_STORE_LOSSES]
+    entries[:] = [entry for entry in entries if not checker.spoils_scans(entry)]
     final = _final(entries)
     _append(entries, final)
     _append(entries, final)
@@ -512,6 +512,151 @@ def audits_left_out_of_history(entries: Record) -> None:
     history["events"] = [event for event in history["events"] if event["what"] != "AUDITED"]
 
 
+def _go_on(entries: Record, step: str, **fields: object) -> Json:
+    """Adds a step to the story of the first cataloguer, or else of the first custodian."""
+    return _append(entries, {"op": f"custodian {step}", "table": _keeper(entries)["table"], **fields})
+
+
+def _keeper(entries: Record) -> Json:
+    starts = [entry for entry in entries if entry["op"] == "custodian"]
+    return next((start for start in starts if start.get("firstDay")), starts[0])
+
+
+def _last_sound(entries: Record, step: str) -> Json:
+    """The keeper's last verdicts or findings in which shard 2 is VERIFIED."""
+    table = _keeper(entries)["table"]
+    outputs = (e["output"] for e in reversed(entries) if e["op"] == f"custodian {step}" and e["table"] == table)
+    if step == "findings":
+        return next(each for each in outputs if statement(each["signed"])["passed"])
+    return next(each for each in outputs if each["shards"][2]["verdict"] == "VERIFIED")
+
+
+def _empty_workspace(entries: Record) -> None:
+    """No story erases or retires this one."""
+    start = _keeper(entries)
+    written = (e["path"] for e in entries if e["op"] == "custodian write" and e["table"] == start["table"])
+    paths = [path for path in [*start["files"], *written] if path.startswith("archive/workspace=6/")]
+    emptied = _go_on(entries, "write", path=paths[0], content=[])
+    entries += [emptied | {"path": path} for path in paths[1:]]
+
+
+def stale_catalog_passes_a_neighbours_gate(entries: Record) -> None:
+    _empty_workspace(entries)
+    _go_on(entries, "neighbour", output={"refusal": None, "waivers": []})
+
+
+def stale_catalog_passes_a_rolling_audit(entries: Record) -> None:
+    _empty_workspace(entries)
+    _go_on(entries, "findings", output=_last_sound(entries, "findings"))
+
+
+def _add_late_row(entries: Record, row: list[int | str], *folders: str) -> None:
+    for folder in folders:
+        _go_on(entries, "write", path=f"{folder}/planted.parquet", content=[row])
+    _go_on(entries, "verdicts", output=_last_sound(entries, "verdicts"))
+
+
+def skipped_file_hides_an_extra_row(entries: Record) -> None:
+    _add_late_row(entries, [6, -1, "planted", 1], "archive/workspace=6")
+
+
+def top_up_repeats_an_owed_key(entries: Record) -> None:
+    start = _keeper(entries)
+    owed = (row for path, rows in start["files"].items() if path.startswith("source/") for row in rows)
+    row = next(row for row in owed if row[0] == 6)
+    _add_late_row(entries, [*row[:2], "planted", row[3]], "source/shard=2", "archive/workspace=6")
+
+
+def lost_catalog_makes_a_neighbour_waive(entries: Record) -> None:
+    first = _custodial(entries, "verdicts")[0]
+    answer = {"refusal": None, "waivers": [first["table"]]}
+    entries.insert(entries.index(first), first | {"op": "custodian neighbour", "output": answer})
+
+
+def outage_ends_a_custodians_run(entries: Record) -> None:
+    _custodial(entries, "verdicts")[0]["output"]["shards"][0].update(verdict="REFUSED", code="store-unavailable")
+
+
+def _after_a_bad_worker(entries: Record) -> Json:
+    """The last shard of the first job, in a new generation."""
+    _reread(entries)
+    _append(entries, {"op": "fault", "kind": "bad worker"})
+    shown: Json = _reread(entries)["shards"][-1]
+    shown["generation"] += 1
+    return shown
+
+
+def wrong_hash_lists_a_sound_row(entries: Record) -> None:
+    key = dict(zip(next(entry["key"] for entry in entries if entry["op"] == "job"), (3, 0), strict=True))
+    _after_a_bad_worker(entries).update(verdict="MISMATCH", offenders=[{"kind": "altered", "key": key}])
+
+
+def wrong_hash_refuses_a_shard(entries: Record) -> None:
+    _after_a_bad_worker(entries).update(verdict="REFUSED", code="results-inconsistent")
+
+
+def misread_refuses_a_sound_file(entries: Record) -> None:
+    _after_a_bad_worker(entries).update(verdict="REFUSED", code="file-damaged", reason="archive/workspace=3/part-0")
+
+
+def wrong_hash_passes_a_late_row(entries: Record) -> None:
+    _late_file(entries, _final(entries)["job"])
+    entries[-1].update(path="archive/workspace=3/planted", content=[[3, -1, "late", 0]])
+    _after_a_bad_worker(entries)
+
+
+def worker_ignores_sigterm(entries: Record) -> None:
+    _append(entries, {"op": "terminate", "node": "planted", "code": 0})["returned"] += 31
+
+
+def _show_checkpoint(entries: Record) -> Json:
+    reply: Json = _append(entries, _answered(entries, "checkpoints")[-1])["reply"]
+    return reply
+
+
+def ledger_lacks_a_checkpoints_release(entries: Record) -> None:
+    _show_checkpoint(entries)["standings"] = ["AHEAD"]
+
+
+def sound_ledger_reports_a_rollback(entries: Record) -> None:
+    _show_checkpoint(entries)["rolledBack"] = True
+
+
+def checkpoint_goes_back(entries: Record) -> None:
+    _show_checkpoint(entries)["entries"] -= 1
+
+
+def old_ledger_passes_an_audit(entries: Record) -> None:
+    _append(entries, {"op": "old ledger", "exits": {"audit": 0, "check": 3}})
+
+
+def _list_members(entries: Record) -> list[str]:
+    names: list[str] = _append(entries, _answered(entries, "list members")[-1])["reply"]["names"]
+    return names
+
+
+def addition_forgotten(entries: Record) -> None:
+    _append(entries, {"op": "members", "words": ["add", "planted=host"], "status": 0})
+    _list_members(entries)
+
+
+def removed_member_returns(entries: Record) -> None:
+    _append(entries, {"op": "members", "words": ["remove", "planted"], "status": 0})
+    for listed in _answered(entries, "list members"):
+        listed["reply"]["names"].append("planted")
+    _list_members(entries)
+
+
+def member_vanishes(entries: Record) -> None:
+    _list_members(entries).pop()
+
+
+def removed_node_answers(entries: Record) -> None:
+    _append(entries, {"op": "removed node", "server": "planted"})
+    _reread(entries)
+    entries[-1]["server"] = "planted"
+
+
 PLANTS: list[tuple[Callable[[Record], None], str]] = [
     (unread_row_differs, "no wrong VERIFIED"),
     (file_counted_twice, "no wrong VERIFIED"),
@@ -587,4 +732,23 @@ PLANTS: list[tuple[Callable[[Record], None], str]] = [
     (erasure_counts_a_row_twice, "an erasure counts its rows"),
     (repeated_erasure_is_recorded_twice, "a repeat is the same act"),
     (audits_left_out_of_history, "audits kept"),
+    (stale_catalog_passes_a_neighbours_gate, "no pass beside a loss"),
+    (stale_catalog_passes_a_rolling_audit, "an audit finds each loss"),
+    (skipped_file_hides_an_extra_row, "no wrong VERIFIED"),
+    (top_up_repeats_an_owed_key, "no wrong VERIFIED"),
+    (lost_catalog_makes_a_neighbour_waive, "no refusal without a cause"),
+    (outage_ends_a_custodians_run, "no refusal without a cause"),
+    (wrong_hash_lists_a_sound_row, "right offenders"),
+    (wrong_hash_refuses_a_shard, "no refusal without a cause"),
+    (misread_refuses_a_sound_file, "no refusal without a cause"),
+    (wrong_hash_passes_a_late_row, "no wrong VERIFIED"),
+    (worker_ignores_sigterm, "a worker stops cleanly"),
+    (ledger_lacks_a_checkpoints_release, "checkpoints kept"),
+    (sound_ledger_reports_a_rollback, "checkpoints kept"),
+    (checkpoint_goes_back, "checkpoints kept"),
+    (old_ledger_passes_an_audit, "no pass on an old ledger"),
+    (addition_forgotten, "members kept"),
+    (removed_member_returns, "members kept"),
+    (member_vanishes, "members kept"),
+    (removed_node_answers, "a removed node answers nothing"),
 ]

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from api import Access
 from careless import Careless
+from cataloguer import Cataloguer
 from clients import CommandClient, HttpClient
 from custodian import Custodian
 from dataset import RELEASED_SHARDS, REWRITTEN_SHARD, SHARDS, Dataset, Table
@@ -46,6 +47,7 @@ class Workload:
         self._stepped = threading.Event()
         self._only_reading = False
         self._threads: list[threading.Thread] = []
+        self._readers = itertools.count()
         self._client = self._http("main")
 
     def start(self, operators: int) -> None:
@@ -70,13 +72,25 @@ class Workload:
             self._repeat(name, 0.5, partial(self._verify, self._http(name)))
         for name in ("gate-0", "gate-1"):
             self._repeat(name, 0.3, partial(self._gate, self._http(name)))
-        # Each of these stays with one node, and so goes on asking a leader that has been deposed.
-        for number, server in enumerate(self._access.servers):
-            self._repeat(f"reader-{number}", 0.15, partial(self._read, self._http(f"reader-{number}"), server))
+        for server in self._access.servers:
+            self.watch(server)
+        self._repeat("witness", 1, partial(self._witness, self._http("witness"), []))
         self._repeat("withdrawer", 2, partial(self._withdraw, self._http("withdrawer")))
         self._repeat("auditor", 0.5, partial(self._audit, self._http("auditor")))
         self._repeat("ballast", 0.6, partial(self._ballast, self._http("ballast")))
         self._repeat("command", 3, partial(self._command, CommandClient("command", self._access, self._recorder)))
+
+    def watch(self, server: str) -> None:
+        """The reader stays with that node, and so goes on asking a leader that has been deposed or removed."""
+        name = f"reader-{next(self._readers)}"
+        self._repeat(name, 0.15, partial(self._read, self._http(name), server))
+
+    def keep_catalog(self, work: Path) -> None:
+        names = (f"cataloguer-{self._seed}-{number}" for number in itertools.count())
+        store = FolderStore(self._folder / "inputs")
+        stories = (Cataloguer(name, store, self._http(name), self._recorder, work).story() for name in names)
+        steps = itertools.chain.from_iterable(itertools.chain(story, [False]) for story in stories)
+        self._repeat("cataloguer", 0.2, lambda _: self._follow(itertools.takewhile(bool, steps)))
 
     def prepare_reads(self, server: str) -> Callable[[], None]:
         """Connects now, and returns what sends the reads: a paused node makes no handshake, but its sockets fill."""
@@ -210,7 +224,10 @@ class Workload:
 
     def _whole_story(self, tables: Iterator[Table], _: random.Random) -> None:
         table = next(tables)
-        for _step in Custodian(table, self._http(table.name), self._recorder).story():
+        self._follow(Custodian(table, self._http(table.name), self._recorder).story())
+
+    def _follow(self, steps: Iterator[bool]) -> None:
+        for _ in steps:
             self._stepped.set()
             while self._only_reading:
                 time.sleep(0.1)
@@ -253,6 +270,11 @@ class Workload:
     def _audit(self, client: HttpClient, dice: random.Random) -> None:
         client.identity()
         client.history(self._pick(dice))
+
+    def _witness(self, client: HttpClient, seen: list[Json], dice: random.Random) -> None:
+        """Shows its latest checkpoint, and an older one, as an account does that has been away."""
+        seen += client.checkpoints(seen[-1:] + dice.sample(seen, min(1, len(seen))))
+        client.members()
 
     def _withdraw(self, client: HttpClient, dice: random.Random) -> None:
         """Source files go only on releases, so the act is true. For a release itself, it must be refused."""
