@@ -60,7 +60,8 @@ def report(entries: list[Json]) -> int:
         "Events:",
         json.dumps(Counter(event["what"] for events in histories.values() for event in events), sort_keys=True),
     )
-    statuses = sorted(entry["returned"] for entry in entries if entry["op"] == "status" and "reply" in entry)
+    calm = next((entry["returned"] for entry in entries if entry["op"] == "load"), math.inf)
+    statuses = sorted(e["returned"] for e in entries if e["op"] == "status" and "reply" in e and e["invoked"] < calm)
     silence_s, since = max(((after - before, before) for before, after in pairwise(statuses)), default=(0, 0))
     print(f"Longest time without a status: {silence_s:.1f} s, from {since:.1f} s")
     writes = sum(entry["op"] in ("write", "delete-released", *OWN_WRITES) for entry in entries)

@@ -36,6 +36,7 @@ class Workload:
         self, access: Access, inputs: Store, recorder: Recorder, folder: Path, seed: int, servers: Servers | None = None
     ) -> None:
         self._servers = servers
+        self._has_long_stories = bool(servers)
         self._access = access
         self._inputs = inputs
         self._recorder = recorder
@@ -86,6 +87,7 @@ class Workload:
         self._repeat(name, 0.15, partial(self._read, self._http(name), server))
 
     def keep_catalog(self, work: Path) -> None:
+        self._has_long_stories = True
         names = (f"cataloguer-{self._seed}-{number}" for number in itertools.count())
         store = FolderStore(self._folder / "inputs")
         stories = (Cataloguer(name, store, self._http(name), self._recorder, work).story() for name in names)
@@ -114,8 +116,8 @@ class Workload:
             self._only_reading = False
 
     def await_step(self) -> None:
-        """Spreads the faults over the stories on servers, which on a busy machine would otherwise end long after them."""
-        if self._servers:
+        """Spreads the faults over the long stories, which on a busy machine would otherwise end long after them."""
+        if self._has_long_stories:
             self._stepped.wait(LONGEST_CALM_S)
             self._stepped.clear()
 
