@@ -6,12 +6,15 @@ import base64
 import copy
 import json
 from collections.abc import Callable, Iterator
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 
 import checker
 from documents import statement
 from record import Json
 
 Record = list[Json]
+PROCESSES = 3
 
 
 def report(clean: Record) -> int:
@@ -19,14 +22,19 @@ def report(clean: Record) -> int:
         print("The record has violations of its own.")
         return 1
     missed = 0
-    for plant, rule in PLANTS:
-        entries = json.loads(json.dumps(clean))
-        plant(entries)
-        caught = rule in {violation.rule for violation in checker.check(entries)}
-        print(f"{'caught' if caught else 'MISSED'}  {plant.__name__.replace('_', ' ')}: {rule}")
-        missed += not caught
+    with ProcessPoolExecutor(PROCESSES) as pool:
+        broken = pool.map(partial(_broken_rules, json.dumps(clean)), [plant for plant, _ in PLANTS])
+        for (plant, rule), rules in zip(PLANTS, broken, strict=True):
+            print(f"{'caught' if rule in rules else 'MISSED'}  {plant.__name__.replace('_', ' ')}: {rule}")
+            missed += rule not in rules
     print(f"{len(PLANTS) - missed} of {len(PLANTS)} planted bugs caught")
     return 1 if missed else 0
+
+
+def _broken_rules(clean: str, plant: Callable[[Record], None]) -> set[str]:
+    entries = json.loads(clean)
+    plant(entries)
+    return {violation.rule for violation in checker.check(entries)}
 
 
 def _shown(entries: Record, verdict: str) -> Iterator[tuple[Json, Json]]:
