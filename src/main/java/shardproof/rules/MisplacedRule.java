@@ -23,15 +23,15 @@ public final class MisplacedRule {
                 .map(offender -> offender.key().get(shardColumn));
     }
 
-    /** Why extra keys are to be kept; null if they need not be. */
+    /** Why extra keys are to be kept; null if they need not be. A list gets only one such sentence, so it must cover every value. */
     public static @Nullable String whyKeep(List<Offender> offenders, String shardColumn, Set<String> misplacedValues) {
         return offenders.stream()
                 .filter(Offender::hasExtraRows)
                 .map(offender -> offender.key().get(shardColumn))
                 .filter(misplacedValues::contains)
                 .findFirst()
-                .map(value -> "source rows with " + shardColumn + " " + value + " have lain in another shard's folder: "
-                        + KEEP_COPY)
+                .map(value -> "source rows with " + shardColumn + " " + value
+                        + ", and perhaps with any other values in this list, have lain in another shard's folder: " + KEEP_COPY)
                 .orElse(null);
     }
 }

@@ -129,6 +129,19 @@ class ProtectedRowsTest extends OnSite {
     }
 
     @Test
+    void theAdviceOnOneMisplacedValueFreesNoCopyOfAnother() throws IOException {
+        site.move(source(4), "source/shard=2/leftover");
+        site.move(source(1), "source/shard=0/leftover");
+        site.write("source/shard=1/empty", List.of());
+        site.verify(1);
+        site.verify(2);
+
+        site.verify(0);
+
+        assertThat(reason(site.status(), 1)).contains("workspace 4", "other values", "keep");
+    }
+
+    @Test
     void aNewEntryOfTheMapVoidsNoCertificateAndReadsNothing() throws IOException {
         site.write("map.csv", MAP);
         site.verifyAs(MAPPED);
