@@ -156,6 +156,22 @@ record PathPattern(String root, List<NamePattern> names) {
                 .collect(Collectors.toSet());
     }
 
+    /** A placeholder, by the slashes before its folder and the placeholders before it in that folder's name. */
+    record Slot(int depth, int ordinal) {}
+
+    Set<Slot> slotsOf(Column column) {
+        Set<Slot> slots = new HashSet<>();
+        for (int depth = 0; depth < names.size(); depth++) {
+            List<Placeholder> placeholders = names.get(depth).placeholders();
+            for (int ordinal = 0; ordinal < placeholders.size(); ordinal++) {
+                if (placeholders.get(ordinal) instanceof Placeholder.Value value && value.column().equals(column)) {
+                    slots.add(new Slot(CharMatcher.is('/').countIn(root) + depth, ordinal));
+                }
+            }
+        }
+        return slots;
+    }
+
     /** The folders {@code name={column}} whose name stands for that column, each by the number of slashes before it. */
     Set<Integer> boundFolders(Function<String, @Nullable Column> columnNamed) {
         Set<Integer> bound = new HashSet<>();

@@ -176,6 +176,19 @@ public record Selector(
                 || selection.selectsBy().stream().allMatch(own -> local.isKnownIn(job, own));
     }
 
+    /**
+     * Whether two jobs that share files take each column from the same place. A folder stores no column's name, so the other job
+     * may have given that name to something else.
+     */
+    public boolean isPlacedAlike(Job one, Job other) {
+        return columns.stream().allMatch(own -> placeIn(one, own).mayBe(placeIn(other, own)));
+    }
+
+    private ColumnPlace placeIn(Job job, Column own) {
+        return ColumnPlace.of(
+                job, withFieldsOf(job).counterpart(own, job), in(job).settings.namesInFiles(own.name()));
+    }
+
     private boolean isKnownIn(Job job, String own) {
         return counterpart(column(own), job).isPresent()
                 || (!settings.units().containsKey(own)

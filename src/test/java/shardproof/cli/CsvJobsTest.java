@@ -311,6 +311,41 @@ class CsvJobsTest {
         site.run("audit", later).expect(1);
     }
 
+    /** The first job takes {@code a} from the folder, and {@code b} from the second field. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            b | a | csv: {header: false} | 1
+            c | a | names: {a: [b]}      | 1
+            a | c | csv: {header: false} | 0
+            a | c | names: {c: [b]}      | 0
+            """)
+    void anErasureAsksAboutAJobThatHasAnotherColumnUnderAFoldersName(
+            String inFolder, String inField, String setting, int exitCode) throws IOException {
+        boolean bare = setting.startsWith("csv");
+        write("all/3/a.csv", (bare ? "" : "id,b\n") + "1,9\n");
+        write("all/4/a.csv", (bare ? "" : "id,b\n") + "2,3\n");
+        String job = """
+                name: %1$s
+                columns: {id: int, %2$s: int, %3$s: int}
+                key: [id]
+                source: {path: %1$s/, format: csv, rows: 2, csv: {header: false}}
+                archive: {path: 'all/{%2$s}/', format: csv, %4$s}
+                """;
+        Files.writeString(site.job(), job.formatted("j", "a", "b", bare ? setting : ""));
+        Path other = Files.writeString(root.resolve("k.yaml"), job.formatted("k", inFolder, inField, setting));
+        write("j/a.csv", "1,3,9\n2,4,3\n");
+        write("k/a.csv", "1,3,9\n2,4,3\n");
+        site.run("verify", site.job(), "--release", "--shards", 0).expect(0);
+        site.run("verify", other, "--release", "--shards", 0).expect(0);
+        write("left.csv", "a\n3\n");
+
+        site.run("erase", site.job(), "--match", root.resolve("left.csv"), "--reason", "asked")
+                .expect(exitCode);
+
+        Files.delete(root.resolve("all/4/a.csv"));
+        site.run("audit", other).expect(1);
+    }
+
     @Test
     void anErasureClosesAlthoughAnotherJobSwapsTheKeysName() throws IOException {
         String bare = ", csv: {header: false}";

@@ -56,7 +56,6 @@ record ErasureJobs(List<JobState> all, List<String> similar, Selector selector) 
         List<JobState> all = new ArrayList<>(named);
         List<JobState> similar = new ArrayList<>();
         for (JobState other : others) {
-
             if (request.jobs().contains(other.job().name())
                     || MoveRule.isVacated(other.job(), other.custody(), ledger.custodies())) {
                 continue;
@@ -65,7 +64,7 @@ record ErasureJobs(List<JobState> all, List<String> similar, Selector selector) 
                     .filter(each -> homeOf(each).covers(homeOf(other)))
                     .findFirst()
                     .orElse(null);
-            if (host == null || !selector.appliesTo(other.job())) {
+            if (host == null || !selector.appliesTo(other.job()) || !selector.isPlacedAlike(host.job(), other.job())) {
                 if (host != null || mayBeOneTable(own, other)) {
                     similar.add(other);
                 }
@@ -107,7 +106,7 @@ record ErasureJobs(List<JobState> all, List<String> similar, Selector selector) 
     }
 
     private static boolean readAlike(Selector selector, JobState one, JobState other) {
-        return selector.in(one.job()).equals(selector.in(other.job()));
+        return selector.in(one.job()).equals(selector.in(other.job())) && selector.isPlacedAlike(one.job(), other.job());
     }
 
     private static boolean mayBeOneTable(JobState one, JobState other) {
