@@ -142,8 +142,7 @@ public final class Coordinator implements Service {
             case Request.Transfer<?> request ->
                 read(() -> new Transfers(environment.store(), environment.workFolder(), ledger).answer(request));
             case Request.Forget request -> change(caller, () -> forget(caller, request.name(), name));
-            case Request.Ending request ->
-                change(caller, () -> procedure(() -> acts(drivers).end(caller, request, name)));
+            case Request.Ending request -> change(caller, () -> end(caller, request, name));
             case Request.Erase request -> oblige(caller, () -> erase(caller, request, name));
             case Request.Cancel request -> change(caller, () -> cancel(caller.name(), request.name(), name));
             case Request.Check request -> oblige(caller, () -> check(caller, request));
@@ -245,8 +244,13 @@ public final class Coordinator implements Service {
         return repeatIfCancelled(
                 caller,
                 jobs,
-                procedure(() -> acts(drivers.telling(jobs::add)).erase(caller, request, name)),
+                procedure(() -> acts(drivers.turnsOf(caller, jobs::add)).erase(caller, request, name)),
                 () -> erase(caller, request, name));
+    }
+
+    /** Such an act reads an archive only once it is recorded, and finishes that even if its caller has left. */
+    private CompletableFuture<Reply.Acted> end(Caller caller, Request.Ending request, @Nullable String name) {
+        return procedure(() -> acts(drivers.turnsOf(Caller.staying(caller.name()), _ -> {})).end(caller, request, name));
     }
 
     private Acts acts(ArchiveTurns turns) {

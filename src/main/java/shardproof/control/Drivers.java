@@ -9,8 +9,10 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import shardproof.api.Caller;
 import shardproof.api.JobStatus;
 import shardproof.control.custody.erase.ArchiveTurns;
 import shardproof.control.listing.ChangeDetector;
@@ -22,7 +24,7 @@ import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
 
 /** One {@link JobDriver} for each job, replaced when the job's revision changes. Used only on the leader's loop. */
-final class Drivers implements ArchiveTurns {
+final class Drivers {
     private final Ledger ledger;
     private final Precedence precedence;
     private final WorkingSets workingSets;
@@ -50,14 +52,25 @@ final class Drivers implements ArchiveTurns {
         return driver != null && driver.session.revision.equals(revision) ? driver : null;
     }
 
-    @Override
-    public Session session(String job) {
+    Session session(String job) {
         return current(job).session;
     }
 
-    @Override
-    public <T> CompletableFuture<T> take(String job, BiFunction<Session, ChangeDetector, CompletableFuture<T>> step) {
-        return current(job).betweenRuns(step);
+    /** Turns that are waited for only as long as the caller stays. {@code listener} hears of each job whose archive is asked for. */
+    ArchiveTurns turnsOf(Caller caller, Consumer<String> listener) {
+        return new ArchiveTurns() {
+            @Override
+            public Session session(String job) {
+                return Drivers.this.session(job);
+            }
+
+            @Override
+            public <T> CompletableFuture<T> take(
+                    String job, BiFunction<Session, ChangeDetector, CompletableFuture<T>> step) {
+                listener.accept(job);
+                return current(job).betweenRuns(caller, step);
+            }
+        };
     }
 
     void noteLostEvidence() {

@@ -110,11 +110,16 @@ final class JobDriver {
                 atPin -> room.duringGate(() -> ReleaseCheck.run(session, detector, atPin, caller)));
     }
 
-    /** See {@link ArchiveTurns#take}. */
-    <T> CompletableFuture<T> betweenRuns(BiFunction<Session, ChangeDetector, CompletableFuture<T>> step) {
+    /** See {@link ArchiveTurns#take}. A caller that leaves gives up its place, or each would keep a thread through an outage. */
+    <T> CompletableFuture<T> betweenRuns(Caller caller, BiFunction<Session, ChangeDetector, CompletableFuture<T>> step) {
+        if (caller.left().getAsBoolean()) {
+            stepIsNext = false;
+            resume();
+            caller.requireWaiting();
+        }
         if (verification != null || tidying) {
             stepIsNext |= verification != null;
-            return session.alarms.after(1).thenCompose(later -> betweenRuns(step));
+            return session.alarms.after(1).thenCompose(later -> betweenRuns(caller, step));
         }
         stepIsNext = false;
         tidying = true;

@@ -224,7 +224,10 @@ public final class ChangeDetector {
     private void occupy(CompletableFuture<?> step) {
         busy = step.handle((value, failure) -> null);
         var _ = busy.thenRun(() -> {
-            if (busy.isDone() && !callers.isEmpty()) {
+            if (session.ledger.find(session.job.name()) == null) {
+                // A forgotten job has no next listing, and its callers would wait for ever.
+                next.cancel(false);
+            } else if (busy.isDone() && !callers.isEmpty()) {
                 start(null);
             }
         });

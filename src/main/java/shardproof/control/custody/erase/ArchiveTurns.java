@@ -2,7 +2,6 @@ package shardproof.control.custody.erase;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.tasks.Session;
 
@@ -13,22 +12,4 @@ public interface ArchiveTurns {
 
     /** Starts the step once the job has no run under way. No run begins until it has ended. */
     <T> CompletableFuture<T> take(String job, BiFunction<Session, ChangeDetector, CompletableFuture<T>> step);
-
-    /** The same turns, which tell of each job whose archive is asked for. */
-    default ArchiveTurns telling(Consumer<String> listener) {
-        ArchiveTurns turns = this;
-        return new ArchiveTurns() {
-            @Override
-            public Session session(String job) {
-                return turns.session(job);
-            }
-
-            @Override
-            public <T> CompletableFuture<T> take(
-                    String job, BiFunction<Session, ChangeDetector, CompletableFuture<T>> step) {
-                listener.accept(job);
-                return turns.take(job, step);
-            }
-        };
-    }
 }

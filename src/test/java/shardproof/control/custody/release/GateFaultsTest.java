@@ -14,6 +14,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -31,11 +32,14 @@ import shardproof.certificate.BadEvidenceException;
 import shardproof.certificate.Envelope;
 import shardproof.certificate.License;
 import shardproof.certificate.Receipt;
+import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.control.ControlService;
 import shardproof.control.DirectApi;
 import shardproof.control.OnSite;
+import shardproof.control.Site;
 import shardproof.control.WatchedStore.Moment;
+import shardproof.control.custody.erase.Erasing;
 import shardproof.control.runtime.Procedures;
 import shardproof.ledger.Command;
 import shardproof.ledger.Ledger;
@@ -169,6 +173,45 @@ class GateFaultsTest extends OnSite {
     }
 
     @Test
+    void erasuresThatAreGivenUpDoNotWaitForTheirTurn() {
+        site.release(0, null);
+        worker.close();
+        long run = site.start(true, false);
+        var left = new AtomicBoolean();
+        var answer = control.handle(new Caller("operator", left::get), acceptance());
+        Site.await(() -> threadsIn(Erasing.class) > 0);
+
+        left.set(true);
+
+        Site.await(answer::isDone);
+        assertThatThrownBy(answer::join).hasCauseInstanceOf(UnavailableException.class);
+        startWorker();
+        site.finish(run);
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+    }
+
+    @Test
+    void aForgottenJobEndsACommandThatWaitedBehindAListing() throws InterruptedException {
+        var listing = new CountDownLatch(1);
+        var forgotten = new CountDownLatch(1);
+        site.store.once(Moment.BEFORE_LISTING, "source", 1, () -> {
+            listing.countDown();
+            Uninterruptibles.awaitUninterruptibly(forgotten, Duration.ofMinutes(1));
+        });
+        var check = new Request.Check(site.job(), List.of(new Request.Claim(0, null, null)), true);
+        var _ = control.handle(Caller.staying("operator"), check);
+        listing.await();
+        var answer = control.handle(Caller.staying("operator"), acceptance());
+        Site.await(() -> threadsIn(Erasing.class) == 2);
+
+        api.call(new Request.Forget(site.job().name()));
+        forgotten.countDown();
+
+        awaitProcedures(false);
+        assertThatThrownBy(answer::join).hasCauseInstanceOf(BadInputException.class);
+    }
+
+    @Test
     void aLaterReleaseWithTheDatabasesCountGetsAReceiptThatSaysSo() throws BadEvidenceException {
         site.release(0, null);
 
@@ -214,6 +257,10 @@ class GateFaultsTest extends OnSite {
         assertThat(site.history(0)).map(Event::what).containsExactly("VERIFIED");
     }
 
+    private Request.Erase acceptance() {
+        return new Request.Erase(site.job(), "lost", null, true, List.of(0), false, Map.of(), List.of());
+    }
+
     private void awaitProcedures(boolean any) throws InterruptedException {
         for (int looks = 0; looks < 600 && hasProcedures() != any; looks++) {
             Thread.sleep(50);
@@ -222,10 +269,15 @@ class GateFaultsTest extends OnSite {
     }
 
     private boolean hasProcedures() {
+        return threadsIn(Procedures.class) > 0;
+    }
+
+    private long threadsIn(Class<?> code) {
         Thread[] threads = new Thread[100];
         return Arrays.stream(threads, 0, leaders.enumerate(threads))
-                .flatMap(thread -> Arrays.stream(thread.getStackTrace()))
-                .anyMatch(frame -> frame.getClassName().startsWith(Procedures.class.getName()));
+                .filter(thread -> Arrays.stream(thread.getStackTrace())
+                        .anyMatch(frame -> frame.getClassName().startsWith(code.getName())))
+                .count();
     }
 
     private void startWorker() {
