@@ -254,3 +254,20 @@ A second model read these, and planted two bugs.
 | `RetentionTest` | The two tests that counted no request on Amazon now count none for a presumption, since a question always sends one. The comparison with `keptUntil` has moved to `PresumptionsTest`. |
 | `KeysAndReplicasTest.theKeysOfAnotherJobsHomeAreTriedToo` | Its bound of 9 HEADs was the bug, since that job keeps its archive for a shorter time. The bound now holds for its certificate, and in a new test for the check of a table that is kept whole. |
 | `ChargesTest`, `FailingFleetTest` | They name a renamed flag and a new field. |
+
+## Ten changes that nobody had read
+
+Written for 0.9.0, by a model that had written none of them. The findings come from reading.
+
+| Test | Finding |
+|---|---|
+| `MembersTest`: a silent newcomer was given 2 s instead of 30 | **Weaker.** The patience came from the test, so nothing showed that the real `add` ever gives up. **Restored,** beside the new case of a newcomer that refuses. |
+| `ChargesTest`: the look at another job's archive asks for all shards | As strict. Its files are now dealt to the shards, so it takes all shards to seek every file, as before. The listing and the bounds are the same. |
+| `RepeatingKeysTest`: the bundle's case audits before its late rows | **Weaker on progress, on purpose.** The former steps passed late rows straight after a restore, which was [the wrong pass](bugs/twins-of-a-lost-top-up-pass.md). `twinsOfATopUpThatABundleLacksDoNotPassOnItsCopies` demands the refusal without an audit, and the way out. The audit also keeps the case strict, since an open blank would refuse the twins even if the bundle had lost the released copies. |
+| `SimulationPromises` | Stricter. A misplaced row excuses no void, and may only lengthen the reason of a list with extra rows. Neither form demands the advice, which `ProtectedRowsTest` does. |
+| `EnvelopeTest`: the refused version is 5 | As strict, since version 4 now exists. Three cases are new. |
+| `DamagedStateTest`: tallies are left out of the evidence that must stay | As strict. The tallies must instead be exactly those of the sound run. |
+| `MeterTest` | As strict. The old case has the same numbers, and two are new. |
+| `HedgedStoreTest` | Stricter. The hedged write goes through `Scratch`, and a cached write must now be sent once too. |
+| `KeyTransferTest` is removed | Nothing is lost. It was an expected failure on a predicate that is gone. `RestoredKeysTest` moves a run of 66 MB, and `LargeBundleTest` takes one of several pieces through a real bundle. |
+| `RestoredKeysTest` | Stricter. Both former assertions hold for 66 MB instead of 17, and pieces may be repeated, missing or damaged. |

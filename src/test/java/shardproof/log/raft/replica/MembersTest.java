@@ -170,9 +170,7 @@ class MembersTest {
         Node d = cluster.newcomer();
         String address = cluster.link(d, d).address();
 
-        assertRefused(
-                () -> cluster.change(members -> members.add(d.name, address, "ana", Duration.ofSeconds(2))),
-                "no control node of that name answers");
+        assertRefused(() -> cluster.add(d), "no control node of that name answers");
         d.release = "another";
         d.start();
         assertRefused(

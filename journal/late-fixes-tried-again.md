@@ -1,0 +1,20 @@
+# Trying the testers' own fixes
+
+**Problem.** Six late fixes of 0.9.0 were written by the testers who had found the bugs, so nobody else had tried them. A further tester (a model) read each for a fault that it might have bred, and ran the real programs.
+Each trial ran once, on four cores of a busy machine.
+
+| Subject | Trial | Outcome |
+|---|---|---|
+| [The sums of a top-up](bugs/top-up-trusts-unchecked-numbers.md), on tables | Spark wrote Iceberg tables of versions 2 and 3 with merge-on-read deletes, and a Delta table with deletion vectors. Each went through nine verdicts and an audit: late rows that were only among the deleted ones, or had their keys, surplus rows, a released key again, a replaced and a deleted released row, and a compaction. | No wrong pass. One sound case was refused, as below. |
+| [The first fetch under SIGTERM](bugs/leaving-workers-pass-a-scan-round.md), on tables | An Iceberg and a Delta table of 3 million rows each, with deleted rows. Forty workers got SIGTERM within 0.4 s of opening a data file, and two steady ones then finished. | All forty exited with 0. The runs advanced slowly meanwhile, and both ended VERIFIED with exact counts. |
+| [Misplaced rows](bugs/misplaced-row-voids-a-list.md) | Three shards were verified one by one, with two misplaced tenants. | The list stood, but [its advice named one tenant](bugs/advice-names-one-misplaced-value.md). |
+| [Erasures of headerless CSV](bugs/erasure-selects-another-field-of-headerless-csv.md) | Two jobs gave a folder's value different names. | [An audit passed a loss](bugs/erasure-takes-a-field-for-a-folder.md). |
+| [A gate that gives up](bugs/given-up-gates-keep-threads.md) | Four gates and six erasures were killed while no worker ran. | The gates' 8 threads went. The erasures' 7 became 2, with [a further fix](bugs/given-up-erasures-keep-threads.md). Reading found that [a forgotten job kept some too](bugs/forgotten-job-strands-a-listing.md). |
+| [Electing a leaving node](bugs/leaver-with-best-log-silences-cluster.md) | During the removal of one of four nodes, two others were paused and the leader was killed. | The change was undone and then done, 4 s after its start, and an audit passed. The trial does not show that the leaving node held the entry alone. |
+
+## Refusals that remain
+
+Neither loses a row, and neither came from these fixes.
+
+- An export without rows, in a file of its own, is no top-up. A shard that has no late rows is refused until that file is moved away, as its reason says. 0.8.0 does the same.
+- If two jobs with headerless CSV give a folder's value different names, an erasure by that value can be refused as `released-rows-differ`, since the other job cannot find the column.
