@@ -280,6 +280,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Trying to lose a row through the command line](careless-operator-review.md)
 - [Trying to lose a row again, after the work on speed](careless-operator-review-0.5.md)
 - [Tests that were changed or removed](changed-tests.md)
+- [Trying the testers' own fixes](late-fixes-tried-again.md)
 - [Fault tests that were replaced, read by a second model](replaced-fault-tests.md)
 - [Fault tests that changed after 0.4.0, read by a second model](replaced-fault-tests-0.5.md)
 - [Tests changed for 0.6.0](replaced-tests-0.6.md)

@@ -38,6 +38,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [An export that died before the first file of a batch passed](empty-batch-passes.md)
 - [`delete-released` took an object that was written again with equal bytes](equal-object-written-again-is-deleted.md)
 - [An erasure selected another field in a job that named headerless CSV differently](erasure-selects-another-field-of-headerless-csv.md)
+- [An erasure took another job's field for the value of a folder](erasure-takes-a-field-for-a-folder.md)
 - [The walk-through's pipeline aborted once as it ended](example-pipeline-aborts-at-exit.md)
 - [`explain` failed beside a row outside the range](explain-fails-beside-wider-row.md)
 - [`explain` counted a row outside the range among the copies of a key](explain-lists-copy-outside-range.md)
@@ -378,6 +379,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 ## `control.custody.release`
 
 - [Advice suggested `retire` where only a second worker was missing](advice-hides-missing-second-worker.md)
+- [The advice to keep the copies of misplaced rows named only one tenant](advice-names-one-misplaced-value.md)
 - [An API check without a certificate skipped the guards](api-check-skips-guards.md)
 - [An archive under once released names stops other tables' gates](archive-moved-back-stops-all-gates.md)
 - [An audit passed what might be the source of a release from before pins](audit-exempts-releases-before-pins.md)
@@ -415,6 +417,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [In a large archive, not even a small shard's files were all asked](expiry-asks-few-files-of-small-shard.md)
 - [A source that could not be read again confirmed its release](failed-reread-confirms-old-release.md)
 - [A faithful migration was refused for a unit that a home once had](faithful-migration-refused-for-units.md)
+- [A command that waited for a listing of a forgotten job never ended](forgotten-job-strands-a-listing.md)
 - [On Amazon, the gate ignored the date that a file announced](gate-ignores-announced-expiry.md)
 - [A gate under way missed the withdrawal of an erasure](gate-misses-withdrawal.md)
 - [A gate passed after another table's archive was reported absent](gate-outlives-absent-archive.md)
@@ -426,6 +429,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A gateway to another job's released files passed under `separate-copy`](gateway-to-released-files-on-assumption.md)
 - [A gateway was missed if its files had come by `tar`](gateway-whole-second-files.md)
 - [A gateway that shows whole seconds passed under `separate-copy`](gateway-with-whole-seconds.md)
+- [Each erasure that was given up waited for its turn until the outage ended](given-up-erasures-keep-threads.md) (**left open**)
 - [Each gate that was given up kept two threads until the outage ended](given-up-gates-keep-threads.md)
 - [An added optional column passed for NULL, though released folders held it](half-deleted-rows-never-compared.md)
 - [One hung look keeps later workers from the job](hung-look-blocks-later-workers.md)

@@ -250,7 +250,8 @@ public final class Coordinator implements Service {
 
     /** Such an act reads an archive only once it is recorded, and finishes that even if its caller has left. */
     private CompletableFuture<Reply.Acted> end(Caller caller, Request.Ending request, @Nullable String name) {
-        return procedure(() -> acts(drivers.turnsOf(Caller.staying(caller.name()), _ -> {})).end(caller, request, name));
+        return procedure(() ->
+                acts(drivers.turnsOf(Caller.staying(caller.name()), _ -> {})).end(caller, request, name));
     }
 
     private Acts acts(ArchiveTurns turns) {

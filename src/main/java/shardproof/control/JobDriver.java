@@ -111,7 +111,8 @@ final class JobDriver {
     }
 
     /** See {@link ArchiveTurns#take}. A caller that leaves gives up its place, or each would keep a thread through an outage. */
-    <T> CompletableFuture<T> betweenRuns(Caller caller, BiFunction<Session, ChangeDetector, CompletableFuture<T>> step) {
+    <T> CompletableFuture<T> betweenRuns(
+            Caller caller, BiFunction<Session, ChangeDetector, CompletableFuture<T>> step) {
         if (caller.left().getAsBoolean()) {
             stepIsNext = false;
             resume();

@@ -164,7 +164,8 @@ record PathPattern(String root, List<NamePattern> names) {
         for (int depth = 0; depth < names.size(); depth++) {
             List<Placeholder> placeholders = names.get(depth).placeholders();
             for (int ordinal = 0; ordinal < placeholders.size(); ordinal++) {
-                if (placeholders.get(ordinal) instanceof Placeholder.Value value && value.column().equals(column)) {
+                if (placeholders.get(ordinal) instanceof Placeholder.Value value
+                        && value.column().equals(column)) {
                     slots.add(new Slot(CharMatcher.is('/').countIn(root) + depth, ordinal));
                 }
             }

@@ -31,7 +31,8 @@ public final class MisplacedRule {
                 .filter(misplacedValues::contains)
                 .findFirst()
                 .map(value -> "source rows with " + shardColumn + " " + value
-                        + ", and perhaps with any other values in this list, have lain in another shard's folder: " + KEEP_COPY)
+                        + ", and perhaps with any other values in this list, have lain in another shard's folder: "
+                        + KEEP_COPY)
                 .orElse(null);
     }
 }

@@ -106,7 +106,8 @@ record ErasureJobs(List<JobState> all, List<String> similar, Selector selector) 
     }
 
     private static boolean readAlike(Selector selector, JobState one, JobState other) {
-        return selector.in(one.job()).equals(selector.in(other.job())) && selector.isPlacedAlike(one.job(), other.job());
+        return selector.in(one.job()).equals(selector.in(other.job()))
+                && selector.isPlacedAlike(one.job(), other.job());
     }
 
     private static boolean mayBeOneTable(JobState one, JobState other) {
