@@ -32,3 +32,4 @@ A closed list still needs the columns that selected its rows. Its entries are ha
 ## Figures
 
 With the three fixes, 600 new seeds from 810,000 on took seven minutes on four busy cores. Two failed, and both fail without the fixes: 810244, which is [mended](bugs/home-stays-behind-refused-verify.md), and 810280, which miscounts the rows left to erase.
+With that fix too, 200 seeds from 830,000 on passed.

@@ -27,4 +27,4 @@ Two more ways to the same pass are closed by this, both by reading: a withdrawal
 
 **Left.** Suppose that the rows had returned under the earlier build, which then closed a further erasure on that archive. Its remainder has those rows, and counts as sound. The records of 0.8.0 cannot show that. A list of the two later builds could, but no release is such a build.
 
-**Test.** `FormerWithdrawalsTest`, on what the three builds wrote. Eleven of its cases passed wrongly before.
+**Test.** `FormerWithdrawalsTest`, on what the three builds wrote. Eleven of its cases passed wrongly before. With no withdrawal recorded as `sparing`, the random operator also passed 26 sequences that have many withdrawals.
