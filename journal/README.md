@@ -91,6 +91,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Where a gate's time goes, and what the timer reads](gates-and-the-timer.md)
 - [Unmapped tenants, other months' folders, and `map`](rows-that-no-shard-has.md)
 - [Reports that said what was not so](false-reports.md)
+- [Trying the upgrade with the real old programs](release-trials.md)
 - [Ledger format 7](ledger-format-7.md)
 - [Ledger format 6](ledger-format-6.md)
 - [Ledger format 5](ledger-format-5.md) is **replaced** by [ledger-format-6.md](ledger-format-6.md).

@@ -4,20 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.ObjectArrays;
-import com.google.common.io.MoreFiles;
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.common.KeptFiles;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -25,10 +22,11 @@ import tools.jackson.databind.JsonNode;
  * and 1 are released, and shard 2 has a withdrawn and an open certificate. From format 7 on, workspace 3 has been erased, and
  * an open erasure has taken workspace 4, but not yet 5. From format 8 on, workspace 1 has been topped up, and the loss of
  * workspace 7 has been accepted. From format 9 on, an erasure of workspace 6 has been withdrawn, the first acts have
- * been shelved, and there is an earlier bundle from just after the first erasure.
+ * been shelved, and there is an earlier bundle from just after the first erasure. {@code scripts/write-fixtures}
+ * writes this story for a new format.
  */
 @ParameterizedClass
-@ValueSource(ints = {6, 7, 8, 9, 10, 11})
+@ValueSource(ints = {6, 7, 8, 9, 10, 11, 12})
 class KeptStatesTest {
     @Parameter
     private int format;
@@ -44,13 +42,7 @@ class KeptStatesTest {
     }
 
     static void unpack(String resource, Path root) throws IOException {
-        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources", resource));
-                Stream<Path> files = Files.walk(zip.getPath(""))) {
-            for (Path file : files.filter(Files::isRegularFile).toList()) {
-                MoreFiles.createParentDirectories(root.resolve(file.toString()));
-                Files.copy(file, root.resolve(file.toString()));
-            }
-        }
+        KeptFiles.unpack(resource, root);
         Files.writeString(root.resolve("passphrase"), "seven tall ledgers");
     }
 

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import shardproof.api.Checkpoint;
+import shardproof.api.ControlNodes;
 import shardproof.api.JobStatus;
 import shardproof.api.Request;
 import shardproof.api.Service;
@@ -31,6 +34,7 @@ import shardproof.cluster.access.Credential;
 import shardproof.cluster.access.RevocationList;
 import shardproof.cluster.http.NodeHealth;
 import shardproof.common.Json;
+import shardproof.common.KeptFiles;
 import shardproof.ledger.JobState;
 import shardproof.log.NotLeaderException;
 import shardproof.log.raft.Checksummed;
@@ -44,8 +48,7 @@ import shardproof.workstore.MemoryStore;
 
 /**
  * Starts a cluster on the disks that a released shardproof left, so a failure means that the code must learn to read
- * them. They come from {@code cluster up} at commit 1098d63, on a generated set: each holds a snapshot with a release
- * in it, and a log that begins shortly before that and ends with a void. Their keys protect nothing.
+ * them. Their keys protect nothing.
  */
 @Tag("slow")
 class StoredClusterTest {
@@ -59,7 +62,10 @@ class StoredClusterTest {
     @TempDir
     Path folder;
 
-    /** The disk of control-1 is not kept, so that node has to be sent the snapshot. */
+    /**
+     * These come from {@code cluster up} of 0.2.0, on a generated set: each holds a snapshot with a release in it, and a log that
+     * begins shortly before that and ends with a void. The disk of control-1 is not kept, so that node has to be sent the snapshot.
+     */
     @Test
     @Timeout(600)
     void theNodesOfAReleaseGoOnFromTheirSnapshotsAndPassOneOn() throws Exception {
@@ -69,19 +75,11 @@ class StoredClusterTest {
                 "/work/evidence/witness/log-" + CLUSTER + "/control-0.json",
                 MemorySegment.ofArray(Checksummed.encode(new Mark(0, new Position(1, 1), null))),
                 Store.Durability.SYNCED);
-        int firstPort = LoopbackPorts.freeBlock();
-        List<Member> members = IntStream.range(0, 3)
-                .mapToObj(i -> new Member("control-" + i, HostAndPort.fromParts(LoopbackPorts.HOST, firstPort + 2 * i)))
-                .toList();
-        var credentials = new CredentialSet(folder.resolve("credentials"));
-        credentials.complete(members);
 
         try (Closer logs = Closer.create()) {
-            List<NodeBackend> nodes = new ArrayList<>();
-            for (Member member : members) {
-                nodes.add(start(member, members, credentials.of(member), logs));
-            }
-            while (!nodes.stream().allMatch(StoredClusterTest::hasJoined)) {
+            List<NodeBackend> nodes = start(CLUSTER, List.of("control-0", "control-1", "control-2"), logs);
+            while (!nodes.stream()
+                    .allMatch(node -> hasJoined(node, JOB, job -> job.shard(2).verdict() == Verdict.VOID))) {
                 Thread.sleep(50);
             }
 
@@ -103,7 +101,71 @@ class StoredClusterTest {
         }
     }
 
-    private NodeBackend start(Member self, List<Member> members, Credential credential, Closer logs)
+    /**
+     * These come from {@code scripts/write-fixtures}. The nodes a, b and c have released shard 0, added d, removed a, and released
+     * shard 1. The disk of c is not kept, and every node now has another address than the stored ones.
+     */
+    @Test
+    @Timeout(600)
+    void changedMembersGoOnWithTheirHistoryAndAClientsCheckpoint() throws Exception {
+        KeptFiles.unpack("cluster-of-0.9.0.zip", folder);
+        for (String node : List.of("b", "d")) {
+            Files.move(folder.resolve(node + "/log/replica"), folder.resolve(node + "/replica"));
+        }
+        try (Stream<Path> files = Files.walk(folder.resolve("work"))) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                store.write(
+                        "/" + folder.relativize(file),
+                        MemorySegment.ofArray(Files.readAllBytes(file)),
+                        Store.Durability.SYNCED);
+            }
+        }
+        Checkpoint seen = Json.parse(Files.readAllBytes(folder.resolve("checkpoint.json")), Checkpoint.class);
+        ControlNodes members = Json.parse(Files.readAllBytes(folder.resolve("members.json")), ControlNodes.class);
+        UUID cluster =
+                UUID.fromString(Files.readString(folder.resolve("cluster-id")).strip());
+
+        try (Closer logs = Closer.create()) {
+            List<NodeBackend> nodes = start(cluster, List.of("b", "c", "d"), logs);
+            while (!nodes.stream()
+                    .allMatch(node -> hasJoined(
+                            node, "revisions", job -> job.lastReleases().size() == 2))) {
+                Thread.sleep(50);
+            }
+
+            assertThat(ask(nodes, new Request.ListMembers()).changes())
+                    .hasSize(2)
+                    .isEqualTo(members.changes());
+            assertThat(ask(nodes, new Request.Documents("revisions", 1)).certificate())
+                    .isEqualToIgnoringNewLines(Files.readString(folder.resolve("certificate.json")));
+            assertThat(seen.position().links()).isPositive();
+            assertThat(nodes).allSatisfy(node -> {
+                Checkpoint.Compared compared = node.ledger.compare(List.of(seen), List.of());
+                assertThat(compared.rolledBack()).isFalse();
+                assertThat(compared.seen())
+                        .map(Checkpoint.Comparison::standing)
+                        .containsExactly(Checkpoint.Standing.SUPERSEDED);
+                assertThat(node.ledger.alignment()).isNull();
+                assertThat(node.ledger.state("revisions").restored()).isFalse();
+            });
+        }
+    }
+
+    private List<NodeBackend> start(UUID cluster, List<String> names, Closer logs) throws IOException {
+        int firstPort = LoopbackPorts.freeBlock();
+        List<Member> members = IntStream.range(0, names.size())
+                .mapToObj(i -> new Member(names.get(i), HostAndPort.fromParts(LoopbackPorts.HOST, firstPort + 2 * i)))
+                .toList();
+        var credentials = new CredentialSet(folder.resolve("credentials"));
+        credentials.complete(members);
+        List<NodeBackend> nodes = new ArrayList<>();
+        for (Member member : members) {
+            nodes.add(start(cluster, member, members, credentials.of(member), logs));
+        }
+        return nodes;
+    }
+
+    private NodeBackend start(UUID cluster, Member self, List<Member> members, Credential credential, Closer logs)
             throws IOException {
         Path disk = folder.resolve(self.name());
         NodeBackend node = logs.register(new NodeBackend(
@@ -119,7 +181,7 @@ class StoredClusterTest {
                         .collect(Collectors.toMap(
                                 Member::name, member -> member.log().toString())),
                 disk,
-                CLUSTER,
+                cluster,
                 ControlNode.RELEASE,
                 credential.validFrom(),
                 credential.keyManager(),
@@ -134,11 +196,9 @@ class StoredClusterTest {
         return node;
     }
 
-    private static boolean hasJoined(NodeBackend node) {
-        JobState job = node.ledger.find(JOB);
-        return node.health().state() != NodeHealth.State.WAITING
-                && job != null
-                && job.shard(2).verdict() == Verdict.VOID;
+    private static boolean hasJoined(NodeBackend node, String name, Predicate<JobState> isWhole) {
+        JobState job = node.ledger.find(name);
+        return node.health().state() != NodeHealth.State.WAITING && job != null && isWhole.test(job);
     }
 
     /** On a busy machine the leader may change at any moment. */

@@ -6,14 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.api.Checkpoint;
+import shardproof.certificate.ActRecord;
 import shardproof.certificate.AuditRecord;
 import shardproof.certificate.Certificate;
 import shardproof.certificate.Envelope;
 import shardproof.common.Json;
 import shardproof.common.ReadWarning;
+import shardproof.rules.custody.Act;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -37,6 +42,43 @@ class LaterFieldsTest {
         for (Ledger ledger : List.of(KEPT.fromSnapshot(), OldLedger.replay(new Ledger(), entries))) {
             assertHolds(Json.MAPPER.readTree(OldLedger.snapshot(ledger)), written, "");
         }
+    }
+
+    /** {@code scripts/write-fixtures} tells their stories. A reader passes over a field that it does not know, so only this shows its loss. */
+    @ParameterizedTest
+    @CsvSource({
+        "launcher-format-12.zip, ShelveActs sparing keepsVerdicts",
+        "jobs-of-0.9.0.zip, Misplaced lists sourceKeySum keysRepeat csv origin NoteTable onlyRetired relisted",
+    })
+    void soDoThoseOfItsRelease(String zip, String names) throws IOException {
+        var kept = new OldLedger(zip, "state");
+        List<byte[]> entries = kept.entries(folder);
+        List<String> texts =
+                entries.stream().map(entry -> new String(entry, UTF_8)).toList();
+        assertThat(names.split(" ")).allMatch(name -> texts.stream().anyMatch(text -> text.contains('"' + name + '"')));
+
+        for (byte[] entry : entries) {
+            assertThat(values(
+                            Json.MAPPER.readTree(Json.parse(entry, Entry.class).encode()), ""))
+                    .containsAll(values(Json.MAPPER.readTree(entry), "").toList());
+        }
+        JsonNode written = Json.MAPPER.readTree(kept.read("snapshot.json"));
+        for (Ledger ledger : List.of(kept.fromSnapshot(), OldLedger.replay(new Ledger(), entries))) {
+            assertHolds(Json.MAPPER.readTree(OldLedger.snapshot(ledger)), written, "");
+        }
+        assertThat(OldLedger.restore(kept.read("aligned.json")).alignment()).isNull();
+    }
+
+    @Test
+    void aWaiverKeepsItsRisks() throws Exception {
+        Act waiver = new OldLedger("jobs-of-0.9.0.zip", "state")
+                .fromSnapshot()
+                .state("narrow")
+                .custody()
+                .acts()
+                .getFirst();
+
+        assertThat(ActRecord.parse(waiver.statement()).risks()).hasSize(1);
     }
 
     @Test
@@ -79,6 +121,14 @@ class LaterFieldsTest {
         } else {
             assertThat(today.toString()).as(path).isEqualTo(written.toString());
         }
+    }
+
+    /** Each with its path, but without its place in an array, since an entry's sets have no order. */
+    private static Stream<String> values(JsonNode node, String path) {
+        if (node.isObject()) {
+            return node.propertyStream().flatMap(field -> values(field.getValue(), path + "/" + field.getKey()));
+        }
+        return node.isArray() ? node.valueStream().flatMap(each -> values(each, path)) : Stream.of(path + "=" + node);
     }
 
     private static String statement(String name) throws Exception {
