@@ -196,7 +196,7 @@ class GateFaultsTest extends OnSite {
         var forgotten = new CountDownLatch(1);
         site.store.once(Moment.BEFORE_LISTING, "source", 1, () -> {
             listing.countDown();
-            Uninterruptibles.awaitUninterruptibly(forgotten, Duration.ofMinutes(1));
+            var _ = Uninterruptibles.awaitUninterruptibly(forgotten, Duration.ofMinutes(1));
         });
         var check = new Request.Check(site.job(), List.of(new Request.Claim(0, null, null)), true);
         var _ = control.handle(Caller.staying("operator"), check);
