@@ -1,17 +1,23 @@
 package shardproof.cli;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.store.Place;
 import shardproof.store.S3Server;
@@ -20,8 +26,29 @@ import shardproof.store.S3Server;
 @Tag("slow")
 @Tag("tools")
 class GuardedDeletionTest {
-    private static final String GENERATE =
-            "shardproof generate --out \"it's data\" --rows 100 --workspaces 4 --shards 2 --damage none > /dev/null; cd \"it's data\"\n";
+    /** Each test has a bucket of its own in these. */
+    private static final Map<Server, S3Server> SERVERS = new EnumMap<>(Server.class);
+
+    private static final AtomicInteger BUCKETS = new AtomicInteger();
+
+    /** Makes the bucket. {@code upload} puts the folder {@code source} into it, for a fraction of what the AWS CLI takes. */
+    private static final String BUCKET = """
+            IFS=/ read -r _ _ bucket prefix <<< "$TOP"
+            put() {
+              curl --silent --show-error --fail --fail-early --globoff --noproxy '*' --aws-sigv4 aws:amz:us-east-1:s3 --request PUT \\
+                --header 'x-amz-content-sha256: UNSIGNED-PAYLOAD' --user "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" "$@" > /dev/null
+            }
+            upload() {
+              find source -type f | jq -Rr --arg top "$AWS_ENDPOINT_URL/$bucket/" \\
+                '"upload-file = \\(@json)", "url = \\($top + (. / "/" | map(@uri) | join("/")))"' | put --parallel --parallel-max 8 --config -
+            }
+            put "$AWS_ENDPOINT_URL/$bucket"
+            """;
+
+    private static final String VERSIONING = """
+            aws s3api put-bucket-versioning --bucket "$bucket" --versioning-configuration Status=Enabled
+            put --data older "$AWS_ENDPOINT_URL/$bucket/source/b"
+            """;
 
     /** Keeps the AWS CLI from sending any request, whatever the script does. */
     private static final String ONLY_SIGNING = """
@@ -30,7 +57,7 @@ class GuardedDeletionTest {
             """;
 
     private static final String UPLOAD = """
-            aws s3 sync --quiet source "$TOP"
+            upload
             sed -i "s#path: source/#rows: counts.csv\\n  path: $TOP#" job.yaml
             """;
 
@@ -46,7 +73,7 @@ class GuardedDeletionTest {
 
     /** Keeps all that the store answers. */
     private static final String DELETE_ALL_BUT_OTHERS = """
-            aws s3 sync --quiet source "$TOP"
+            upload
             (cd source && find * -type f ! -name 'other*') |
               jq -Rc '{path: (env.TOP + .), etag: "d41d8cd98f00b204e9800998ecf8427e", at: [env.AWS_ENDPOINT_URL]}' > list
             aws() ( set -o pipefail; command aws "$@" | tee -a answers )
@@ -54,14 +81,10 @@ class GuardedDeletionTest {
             delete-released list
             """;
 
-    private static final String BUCKET = """
-            IFS=/ read -r _ _ bucket prefix <<< "$TOP"
-            """;
-
     /** Lists the objects {@code $NAME} and {@code b} as a release would. The first can be written again, once. */
     private static final String TWO_OBJECTS = """
             mkdir source; echo rows | tee "source/$NAME" > source/b
-            aws s3 sync --quiet source "$TOP"
+            upload
             aws s3api list-objects-v2 --bucket "$bucket" --prefix "$prefix" | jq -c --arg top "s3://$bucket/" \\
               '.Contents[] | {path: ($top + .Key), etag: .ETag, lastModified: .LastModified, at: [env.AWS_ENDPOINT_URL]}' > list
             write_again() {
@@ -80,9 +103,31 @@ class GuardedDeletionTest {
     @TempDir
     Path root;
 
+    /** MinIO ignores the conditions of a deletion. */
+    private enum Server {
+        MINIO,
+        MIRROR,
+        SEAWEED_FS;
+
+        S3Server started() throws IOException {
+            if (!SERVERS.containsKey(this)) {
+                SERVERS.put(this, this == SEAWEED_FS ? S3Server.seaweedFs() : S3Server.minio());
+            }
+            return requireNonNull(SERVERS.get(this));
+        }
+    }
+
+    @AfterAll
+    static void stopServers() throws IOException {
+        for (S3Server server : SERVERS.values()) {
+            server.close();
+        }
+        SERVERS.clear();
+    }
+
     @Test
     void onADisk() throws Exception {
-        assertOnlyTheChangedFileStays(GENERATE + RELEASE + """
+        assertOnlyTheChangedFileStays(generated() + RELEASE + """
                 echo later > "$changed"
                 delete-released ../absent && echo passed
                 delete-released ../first
@@ -104,7 +149,7 @@ class GuardedDeletionTest {
 
     @Test
     void aCallWithFurtherWordsDeletesNothing() throws Exception {
-        assertThat(Manual.bash(GENERATE + RELEASE + """
+        assertThat(Manual.bash(generated() + RELEASE + """
                         delete-released "$list" --dry-run || echo $?
                         delete-released ../first "$list" || echo $?
                         jq -r .path ../first "$list" | xargs -d '\\n' ls > /dev/null && echo whole
@@ -123,28 +168,25 @@ class GuardedDeletionTest {
                 "sed -i \"s#path: $TOP.*#&\\n  shards: {1: {path: '${TOP}shard=001/'}}#\" job.yaml; release 1"
             })
     void aMirrorKeepsItsFiles(String edit) throws Exception {
-        try (S3Server server = S3Server.minio();
-                S3Server mirror = S3Server.minio()) {
-            Map<String, String> environment = environmentOf(server);
-            mirror.environment().forEach((name, value) -> environment.put("MIRROR_" + name, value));
-            assertThat(Manual.bash(GENERATE + UPLOAD + RELEASE + edit + """
+        Map<String, String> environment = environmentOf(Server.MINIO);
+        Server.MIRROR.started().environment().forEach((name, value) -> environment.put("MIRROR_" + name, value));
+        assertThat(Manual.bash(BUCKET + generated() + UPLOAD + RELEASE + edit + """
 
-                            mirrored() (
-                              for name in ${!MIRROR_*}; do export "${name#MIRROR_}=${!name}"; done
-                              "$@"
-                            )
-                            mirrored aws s3 mb "${TOP%/source/}" > /dev/null || true
-                            mirrored aws s3 sync --quiet source "$TOP"
-                            mirrored delete-released "$list" || echo $?
-                            mirrored aws s3 ls "$changed" > /dev/null && echo kept
-                            delete-released "$list"
-                            aws s3 ls "$changed" || echo deleted
-                            """, root, environment)
-                            .expect(0)
-                            .out()
-                            .lines())
-                    .containsExactly("2", "kept", "deleted");
-        }
+                        mirrored() (
+                          for name in ${!MIRROR_*}; do export "${name#MIRROR_}=${!name}"; done
+                          "$@"
+                        )
+                        mirrored put "$MIRROR_AWS_ENDPOINT_URL/$bucket"
+                        mirrored upload
+                        mirrored delete-released "$list" || echo $?
+                        mirrored aws s3 ls "$changed" > /dev/null && echo kept
+                        delete-released "$list"
+                        aws s3 ls "$changed" || echo deleted
+                        """, root, environment)
+                        .expect(0)
+                        .out()
+                        .lines())
+                .containsExactly("2", "kept", "deleted");
     }
 
     @ParameterizedTest
@@ -180,56 +222,73 @@ class GuardedDeletionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void inABucket(boolean ignoresConditions) throws Exception {
-        try (S3Server server = ignoresConditions ? S3Server.minio() : S3Server.seaweedFs()) {
-            assertOnlyTheChangedFileStays(GENERATE + UPLOAD + RELEASE + """
-                    echo later | aws s3 cp - "$changed"
-                    delete-released ../absent && echo passed
-                    delete-released ../first
-                    delete-released "$list" || echo stopped
-                    aws s3 cp "$changed" -
-                    aws s3 ls --recursive "$TOP" | grep -c parquet
-                    """, environmentOf(server));
-        }
+    @EnumSource(names = {"MINIO", "SEAWEED_FS"})
+    void inABucket(Server server) throws Exception {
+        assertOnlyTheChangedFileStays(BUCKET + generated() + UPLOAD + RELEASE + """
+                echo later | aws s3 cp - "$changed"
+                delete-released ../absent && echo passed
+                delete-released ../first
+                delete-released "$list" || echo stopped
+                aws s3 cp "$changed" -
+                aws s3 ls --recursive "$TOP" | grep -c parquet
+                """, environmentOf(server));
     }
 
     /** Under {@code unique: false} they are late rows. The script compares whole seconds. */
     @Test
     void equalBytesThatWereWrittenAgainStay() throws Exception {
-        try (S3Server server = S3Server.minio()) {
-            assertThat(Manual.bash(GENERATE + UPLOAD + RELEASE + """
-                            export TZ=Asia/Kolkata
-                            sleep 1
-                            aws s3 cp --quiet "source/${changed#"$TOP"}" "$changed"
-                            delete-released ../first
-                            delete-released "$list" || echo stopped
-                            aws s3 ls --recursive "$TOP" | grep -c parquet
-                            """, root, environmentOf(server))
-                            .expect(0)
-                            .out()
-                            .lines())
-                    .containsExactly("stopped", "1");
-        }
+        assertThat(Manual.bash(BUCKET + generated() + UPLOAD + RELEASE + """
+                        export TZ=Asia/Kolkata
+                        sleep 1
+                        aws s3 cp --quiet "source/${changed#"$TOP"}" "$changed"
+                        delete-released ../first
+                        delete-released "$list" || echo stopped
+                        aws s3 ls --recursive "$TOP" | grep -c parquet
+                        """, root, environmentOf(Server.MINIO))
+                        .expect(0)
+                        .out()
+                        .lines())
+                .containsExactly("stopped", "1");
     }
 
     @ParameterizedTest
-    @CsvSource({"true, a", "false, a", "true, a\tb"})
-    void versioningKeepsEqualBytesThatArriveAfterTheListing(boolean minio, String name) throws Exception {
-        try (S3Server server = minio ? S3Server.minio() : S3Server.seaweedFs()) {
-            Map<String, String> environment = environmentOf(server);
-            environment.put("NAME", name);
-            assertThat(Manual.bash(BUCKET + """
-                            aws s3api put-bucket-versioning --bucket "$bucket" --versioning-configuration Status=Enabled
-                            aws s3 cp --quiet - "${TOP}b" <<< older
-                            """ + TWO_OBJECTS + """
-                            aws() { [[ $2 != delete-object* ]] || write_again; command aws "$@"; }
-                            """ + DELETE_AND_SHOW, root, environment)
-                            .expect(0)
-                            .out()
-                            .lines())
-                    .containsExactly("stopped", name);
-        }
+    @CsvSource({"MINIO, a", "SEAWEED_FS, a", "MINIO, a\tb"})
+    void versioningKeepsEqualBytesThatArriveAfterTheListing(Server server, String name) throws Exception {
+        Map<String, String> environment = environmentOf(server);
+        environment.put("NAME", name);
+        assertThat(Manual.bash(BUCKET + VERSIONING + TWO_OBJECTS + """
+                        aws() { [[ $2 != delete-object* ]] || write_again; command aws "$@"; }
+                        """ + DELETE_AND_SHOW, root, environment)
+                        .expect(0)
+                        .out()
+                        .lines())
+                .containsExactly("stopped", name);
+    }
+
+    /** The store deletes, and then the script is killed, the answer is lost, or the CLI sends the request again. */
+    @ParameterizedTest
+    @CsvSource({
+        "MINIO, kill -KILL $$ $BASHPID",
+        "SEAWEED_FS, kill -KILL $$ $BASHPID",
+        "MINIO, return 255",
+        "MINIO, 'command aws \"$@\"'"
+    })
+    void aLateVersionComesBackWithoutTheDeletionsAnswer(Server server, String then) throws Exception {
+        Map<String, String> environment = environmentOf(server);
+        environment.put("NAME", "a");
+        environment.put("TMPDIR", root.toString());
+        String wrapper = """
+                aws() {
+                  [[ $2 == delete-objects ]] || { command aws "$@"; return; }
+                  write_again; command aws "$@" > /dev/null; %s
+                }
+                """.formatted(then);
+        String killedRun = then.startsWith("kill") ? "export -f aws write_again; delete-released list || true\n" : "";
+        assertThat(Manual.bash(BUCKET + VERSIONING + TWO_OBJECTS + wrapper + killedRun + DELETE_AND_SHOW, root, environment)
+                        .expect(0)
+                        .out()
+                        .lines())
+                .containsExactly("stopped", "a");
     }
 
     /** No server of these tests knows that condition, so the CLI's wrapper answers for one that does, or that rejects it. */
@@ -240,62 +299,63 @@ class GuardedDeletionTest {
         "'return 254', ''"
     })
     void theTimeIsAConditionUnlessTheStoreRejectsIt(String answer, String left) throws Exception {
-        try (S3Server server = S3Server.minio()) {
-            Map<String, String> environment = environmentOf(server);
-            environment.put("NAME", "a");
-            assertThat(Manual.bash(BUCKET + TWO_OBJECTS + """
-                            aws() {
-                              local request=${4:-}; request=${request#file://}
-                              if [[ $2 == delete-objects ]] && grep -q LastModifiedTime "$request"; then %s; else command aws "$@"; fi
-                            }
-                            """.formatted(answer) + DELETE_AND_SHOW, root, environment)
-                            .expect(0)
-                            .out()
-                            .strip()
-                            .replace('\n', ' '))
-                    .isEqualTo(left);
-        }
+        Map<String, String> environment = environmentOf(Server.MINIO);
+        environment.put("NAME", "a");
+        assertThat(Manual.bash(BUCKET + TWO_OBJECTS + """
+                        aws() {
+                          local request=${4:-}; request=${request#file://}
+                          if [[ $2 == delete-objects ]] && grep -q LastModifiedTime "$request"; then %s; else command aws "$@"; fi
+                        }
+                        """.formatted(answer) + DELETE_AND_SHOW, root, environment)
+                        .expect(0)
+                        .out()
+                        .strip()
+                        .replace('\n', ' '))
+                .isEqualTo(left);
     }
 
     /** Two shards share each kind of batch, and three pages of another's files lie between theirs. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void batchesSkipTheFilesOfOtherShards(boolean minio) throws Exception {
-        try (S3Server server = minio ? S3Server.minio() : S3Server.seaweedFs()) {
-            assertThat(Manual.bash("""
-                            mkdir -p source/{0,1,2}/{a,a-b}
-                            touch source/{0,2}/{a,a-b}/{1..300} source/1/a/other{1000..3999}
-                            """ + DELETE_ALL_BUT_OTHERS + """
-                            grep -c other2500 answers || true
-                            aws s3 ls --recursive "$TOP" | grep -o 'source/.*[^/]$' | sed 's/[0-9]*$//' | uniq -c | xargs
-                            """, root, environmentOf(server))
-                            .expect(0)
-                            .out()
-                            .lines())
-                    .containsExactly("0", "3000 source/1/a/other");
-        }
+    @EnumSource(names = {"MINIO", "SEAWEED_FS"})
+    void batchesSkipTheFilesOfOtherShards(Server server) throws Exception {
+        assertThat(Manual.bash(BUCKET + """
+                        mkdir -p source/{0,1,2}/{a,a-b}
+                        touch source/{0,2}/{a,a-b}/{1..300} source/1/a/other{1000..3999}
+                        """ + DELETE_ALL_BUT_OTHERS + """
+                        grep -c other2500 answers || true
+                        aws s3 ls --recursive "$TOP" | grep -o 'source/.*[^/]$' | sed 's/[0-9]*$//' | uniq -c | xargs
+                        """, root, environmentOf(server))
+                        .expect(0)
+                        .out()
+                        .lines())
+                .containsExactly("0", "3000 source/1/a/other");
     }
 
     @Test
     void smallShardsShareAPage() throws Exception {
-        try (S3Server server = S3Server.minio()) {
-            assertThat(Manual.bash(
-                                    """
-                            mkdir -p source/{1..9}
-                            touch source/{1..9}/a
-                            """ + DELETE_ALL_BUT_OTHERS + "grep -c Contents answers",
-                                    root,
-                                    environmentOf(server))
-                            .expect(0)
-                            .out()
-                            .lines())
-                    .containsExactly("1");
-        }
+        assertThat(Manual.bash(
+                                BUCKET + """
+                        mkdir -p source/{1..9}
+                        touch source/{1..9}/a
+                        """ + DELETE_ALL_BUT_OTHERS + "grep -c Contents answers",
+                                root,
+                                environmentOf(Server.MINIO))
+                        .expect(0)
+                        .out()
+                        .lines())
+                .containsExactly("1");
     }
 
-    private Map<String, String> environmentOf(S3Server server) {
-        Map<String, String> environment = withoutOtherSettings(server.environment());
-        environment.put("TOP", server.root() + "source/");
+    /** Writes a data set, and gives the command that enters its folder. */
+    private String generated() {
+        Result.run("generate", "--out", root.resolve("it's data"), "--rows=100", "--workspaces=4", "--shards=2", "--damage=none")
+                .expect(0);
+        return "cd \"it's data\"\n";
+    }
+
+    private Map<String, String> environmentOf(Server server) throws IOException {
+        Map<String, String> environment = withoutOtherSettings(server.started().environment());
+        environment.put("TOP", "s3://bucket%d/source/".formatted(BUCKETS.incrementAndGet()));
         return environment;
     }
 
