@@ -150,6 +150,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [CSV as a source or an archive](csv.md)
 - [Tables without a shard column](tables-without-a-shard-column.md)
 - [Tables without a unique key](tables-without-a-unique-key.md)
+- [A trial of the last fixes of twins, deletions and erasures](a-trial-of-twins-and-erasures.md)
 - [The leads on files, stores and tables](leads-of-files.md)
 
 ## Stores

@@ -94,6 +94,6 @@ The tester also tried these on real releases:
 
 ## What is left
 
-A write between the last look and the deletion is still lost on a disk, and on MinIO without versioning. Other buckets without versioning lose it only if its bytes are equal. A script that is killed between a deletion and its look at the versions leaves a late version hidden. Shards that lie more than a page apart cost a request each, and those of one batch are listed in turn. The script holds the list of local files in memory.
+A write between the last look and the deletion is still lost on a disk, and on MinIO without versioning. Other buckets without versioning lose it only if its bytes are equal. A script that is killed between a deletion and its look at the versions leaves a late version hidden [until it runs again on the same list](bugs/late-version-stays-hidden.md). Shards that lie more than a page apart cost a request each, and those of one batch are listed in turn. The script holds the list of local files in memory.
 
 The tests are `SwappedSourceTest` and `GuardedDeletionTest`.

@@ -135,7 +135,7 @@ its deletion, a compaction, and the loss of one of six equal rows. Each answer w
 
 - Once a released row is deleted from a table, the other rows of its slice count as late. A slice's checksum cannot say which rows are old, and a record of each row would grow with the table.
 - Once one of two jobs has taken late rows after a migration, the other takes none. A migration whose source is the old archive under another name is refused once its first release has moved the rows.
-- Two jobs that cut the same files into other shards or pages do not count as having the same files, so the first one's certificates must be withdrawn.
+- Two jobs that cut the same files into other shards or pages do not count as having the same files, so the first one's certificates must be withdrawn. These three cases have [expected failures](a-trial-of-twins-and-erasures.md).
 - A late row that `erase --gone` has accepted is owed, so its own source cannot be released without a second copy.
 - If the table is the source, late rows in a released slice are refused. An export of them alone passes.
 - An audit cannot pick owed rows by their keys from a file that was compacted with late rows of the same keys. It fails until those are verified as a top-up.

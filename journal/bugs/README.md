@@ -61,6 +61,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [MySQL's guarded DROP took a new table of the same name](guarded-drop-takes-replaced-table.md)
 - [An erasure that 0.7.0 repeated halfway, and then withdrew, only gave a warning](halfway-twin-only-warns.md)
 - [A hidden folder concealed a graver fault of its file](hidden-path-conceals-graver-fault.md)
+- [Owed rows moved onto the copy that another job owed](home-follows-onto-shared-copy.md)
 - [A job that 0.3.0 had imported could not be bundled](imported-release-blocks-bundle.md)
 - [`init` chose a lossy type for an array's text](init-array-drops-zeros.md)
 - [`init` dropped a folder's label if many values were empty](init-drops-label-of-empty-value.md)
@@ -80,6 +81,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A killed `release > file` left half a path (K15)](k15-killed-release-leaves-half-a-path.md)
 - [A decimal's bytes were read as text, and a float in a folder's name was rounded (K18 a, b)](k18-confirmed.md)
 - [`status` exited 0 while an archive file could not be read](k21-status-passes-an-unreadable-archive.md)
+- [A late version stayed hidden if its deletion had no answer](late-version-stays-hidden.md)
 - [A name in Latin-1 was called a symbolic link](latin1-name-is-called-a-link.md)
 - [A tight limit on memory or open files ends the JVM with status 1](limits-exit-as-mismatch.md)
 - [One lost page of a manifest stopped every later bundle](lost-page-blocks-all-bundles.md)

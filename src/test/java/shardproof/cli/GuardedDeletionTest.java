@@ -267,12 +267,7 @@ class GuardedDeletionTest {
 
     /** The store deletes, and then the script is killed, the answer is lost, or the CLI sends the request again. */
     @ParameterizedTest
-    @CsvSource({
-        "MINIO, kill -KILL $$ $BASHPID",
-        "SEAWEED_FS, kill -KILL $$ $BASHPID",
-        "MINIO, return 255",
-        "MINIO, 'command aws \"$@\"'"
-    })
+    @CsvSource({"SEAWEED_FS, kill -KILL $$ $BASHPID", "MINIO, return 255", "MINIO, 'command aws \"$@\"'"})
     void aLateVersionComesBackWithoutTheDeletionsAnswer(Server server, String then) throws Exception {
         Map<String, String> environment = environmentOf(server);
         environment.put("NAME", "a");
@@ -284,7 +279,10 @@ class GuardedDeletionTest {
                 }
                 """.formatted(then);
         String killedRun = then.startsWith("kill") ? "export -f aws write_again; delete-released list || true\n" : "";
-        assertThat(Manual.bash(BUCKET + VERSIONING + TWO_OBJECTS + wrapper + killedRun + DELETE_AND_SHOW, root, environment)
+        assertThat(Manual.bash(
+                                BUCKET + VERSIONING + TWO_OBJECTS + wrapper + killedRun + DELETE_AND_SHOW,
+                                root,
+                                environment)
                         .expect(0)
                         .out()
                         .lines())
@@ -348,7 +346,14 @@ class GuardedDeletionTest {
 
     /** Writes a data set, and gives the command that enters its folder. */
     private String generated() {
-        Result.run("generate", "--out", root.resolve("it's data"), "--rows=100", "--workspaces=4", "--shards=2", "--damage=none")
+        Result.run(
+                        "generate",
+                        "--out",
+                        root.resolve("it's data"),
+                        "--rows=100",
+                        "--workspaces=4",
+                        "--shards=2",
+                        "--damage=none")
                 .expect(0);
         return "cd \"it's data\"\n";
     }

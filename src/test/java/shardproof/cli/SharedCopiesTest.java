@@ -164,7 +164,16 @@ class SharedCopiesTest {
 
         assertStopped(second);
 
-        assertThat(site.run("verify", second, "--release", "--shards", 0, "--waive", "unrelated", "--risk", "shared-copy:j")
+        assertThat(site.run(
+                                        "verify",
+                                        second,
+                                        "--release",
+                                        "--shards",
+                                        0,
+                                        "--waive",
+                                        "unrelated",
+                                        "--risk",
+                                        "shared-copy:j")
                                 .exitCode()
                         == 0)
                 .isEqualTo(!linked);
