@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ record RandomOperatorCustody(
     private static final String WAY_OUT = "every refusal has a way out that works";
     private static final String ACT = "an act ends just what it names";
     private static final String REASON = "the operator says so";
+    private static final Pattern RISK = Pattern.compile("--risk ([\\w:-]+)");
 
     static Request.Check request(RandomOperatorJob job, List<Integer> shards, Kind kind) {
         List<Request.Claim> claims = shards.stream()
@@ -66,13 +68,11 @@ record RandomOperatorCustody(
         Reply.Checked reply = service.call(plain);
         while (reply.outcomes().getFirst().code() == Code.RELEASED_ROWS_AT_RISK) {
             String refusal = Objects.requireNonNull(reply.outcomes().getFirst().refusal());
-            List<String> named = service.open().stream()
-                    .map(Obligation::id)
-                    .filter(refusal::contains)
-                    .toList();
+            List<String> named = openWithBlanks().filter(refusal::contains).toList();
             require(!named.isEmpty(), WAY_OUT, "no open obligation is named in: %s", refusal);
             if (waive) {
-                reply = service.call(plain.withWaiver(REASON));
+                String[] risks = RISK.matcher(refusal).results().map(risk -> risk.group(1)).distinct().toArray(String[]::new);
+                reply = service.call(plain.withWaiver(REASON, risks));
                 require(reply.outcomes().getFirst().code() != Code.RELEASED_ROWS_AT_RISK, WAY_OUT, "%s", reply);
                 if (reply.outcomes().getFirst().refusal() == null) {
                     model.waived(job, shard);
@@ -133,14 +133,7 @@ record RandomOperatorCustody(
 
     /** Whatever has happened, an operator who retires everything can forget every job. */
     void windUp() {
-        Stream<Obligation> blanks = service.jobs().stream()
-                .flatMap(job -> service.custody(job).obligations().stream())
-                .filter(Obligation::isBlank);
-        List<String> ids = Stream.concat(service.open().stream(), blanks)
-                .map(Obligation::id)
-                .distinct()
-                .toList();
-        ids.forEach(id -> end(List.of(id), true));
+        openWithBlanks().toList().forEach(id -> end(List.of(id), true));
         for (String job : service.jobs()) {
             try {
                 var _ = service.call(new Request.Forget(job));
@@ -167,6 +160,13 @@ record RandomOperatorCustody(
                 .flatMap(entry -> Stream.ofNullable(entry.sha256()))
                 .collect(Collectors.toSet());
         return new RandomOperatorModel.Home(owed.home().folder(), known);
+    }
+
+    private Stream<String> openWithBlanks() {
+        Stream<Obligation> blanks = service.jobs().stream()
+                .flatMap(job -> service.custody(job).obligations().stream())
+                .filter(Obligation::isBlank);
+        return Stream.concat(service.open().stream(), blanks).map(Obligation::id).distinct();
     }
 
     /** Empty if the work store has lost it. */

@@ -390,7 +390,7 @@ final class RandomOperatorModel {
                     Set<Multiset<Content>> bases = fits ? verdicts.get(List.of(job.name(), shard)) : Set.of();
                     // No export has accepted rows, so one that repeats owed rows passes if all that it lacks is owed
                     // too.
-                    boolean besideAccepted = rest.stream().anyMatch(row -> erased.accepts(job, row));
+                    boolean besideAccepted = archived.stream().anyMatch(row -> erased.accepts(job, row));
                     return bases.stream().flatMap(base -> {
                         if (erased.leave(job, base, rest)) {
                             return Stream.of(HashMultiset.create(Iterables.concat(base, later)));

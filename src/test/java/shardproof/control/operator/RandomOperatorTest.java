@@ -138,6 +138,9 @@ class RandomOperatorTest {
             a source row is misread out of the range | RANGE 0 86, WRONG_BYTES 3 0, FOLLOW_ADVICE 0 10, VERIFY 0 0
             another job calls a released row altered | RELEASE 0 116, DELETE_PRINTED 3 60, LATE_ROW 3 29, UPDATE_ROW 4 48, LATE_ROW 5 17, EXPORT 4 85, SWAP_SIDES 0 51, SECOND_JOB 4 88, UPDATE_ROW 4 1, EXPORT 2 10, FOLLOW_ADVICE 4 97
             a job's first read meets rot that another has not | SECOND_JOB 4 51, RELEASE 0 40, PAUSE 5 73, COMPACT 0 118, RELEASE 4 28, PAUSE 0 56, ROT 1 97, OTHER_JOB 3 101, RELEASE_TWO_JOBS 5 23
+            a gate names the blank of a ledger that has gone back | FOLLOW_ADVICE 1 97, BACK_UP 4 2, ROLL_BACK 0 71, CHAIN 0 57, INSIST 1 89
+            a waiver has to name two risks | RANGE 3 13, TOP_UP_WHILE_ERASING 0 15, COLUMN_NAMES 5 53, TOP_UP 3 11, ACCEPT_GONE 4 83, INSIST 3 32
+            a whole export lies beside released files with an accepted loss | DELETE_FROM_DATABASE 1 9, RELEASE_TWO_JOBS 5 76, ACCEPT_GONE 0 78, EXPORT 1 29, FOLLOW_ADVICE 5 53, RELEASE 1 1
             """)
     void whatTheHuntFoundStaysFixed(String name, String steps) {
         assertThat(failure(RandomOperatorStep.parse(steps), new HashMap<>()))
