@@ -140,7 +140,8 @@ public record Remainder(
 
     /**
      * Lets a further erasure keep the rows that it selects too. That is done only for a part of which no late row was found, since a sum
-     * with a negative row would let a top-up pass without that row. Finding the whole part shows that.
+     * with a negative row would let a top-up pass without that row. Finding the whole part shows that. Any other part
+     * that has such rows is forgotten, since a withdrawal would add them back even after the further erasure has closed.
      *
      * @param pending by the keys of {@link #parts}
      * @param allOwed whether the lists show that no part has a late row
@@ -165,6 +166,9 @@ public record Remainder(
             after.put(by, own);
             if (!allOwed && !stored.equals(rows)) {
                 changed.add(by);
+                if (!own.equals(stored)) {
+                    unknown.addAll(by);
+                }
             } else if (!own.equals(stored)) {
                 parts.merge(by, own.minus(stored), Digest::plus);
                 parts.merge(Sets.union(by, Set.of(further)), stored.minus(own), Digest::plus);

@@ -42,6 +42,30 @@ class OpenOperatorMovesTest {
         holds("START 7 65, ERASE 4 100, TOP_UP 2 111, CARRY_OUT 2 14, ROLL_BACK 2 106");
     }
 
+    @Test
+    @KnownBug("a withdrawal is refused although no gate has passed since its erasure was announced")
+    void anErasureOfAReleasedLateRowCanBeWithdrawn() {
+        holds("ERASE 0 71, TOP_UP 10 116, TOP_UP 3 58, TOP_UP 0 111, ERASE 4 103, WITHDRAW 8 11");
+    }
+
+    @Test
+    @KnownBug("a withdrawal drops an acceptance that was made after another erasure had closed")
+    void anAcceptedLossOutlastsAWithdrawal() {
+        holds("ERASE 4 108, ERASE 2 80, ACCEPT 0 59, WITHDRAW 2 21");
+    }
+
+    @Test
+    @KnownBug("a top-up under an added column is refused once one of its tenants is accepted")
+    void aTopUpFollowsAnAcceptanceAndAnAddedColumn() {
+        holds("TOP_UP 2 0, TOP_UP 4 104, ACCEPT 4 80, DEFAULT 3 116");
+    }
+
+    @Test
+    @KnownBug("an acceptance under an added column makes another tenant's verified late row owed")
+    void anAcceptanceUnderAnAddedColumnOwesNoLateRow() {
+        holds("START 1 108, DEFAULT 10 114, TOP_UP 2 106, MEND 0 86");
+    }
+
     private static void holds(String moves) {
         assertThat(HUNT.failure(RandomOperatorMove.parse(moves))).isNull();
     }

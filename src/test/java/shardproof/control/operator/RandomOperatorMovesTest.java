@@ -157,6 +157,8 @@ class RandomOperatorMovesTest {
             or the migration after that | LOSE 0 65, REWRITE 3 88, ACCEPT 10 75, MIGRATE 10 92
             a migration takes over another table's list, and passes a loss | START 4 30, ERASE 0 10, ERASE 0 117, WITHDRAW 0 1, PUT_BACK 0 1, MIGRATE 0 29
             so do a second one, and an audit that follows it | START 4 30, ERASE 0 10, ERASE 0 117, WITHDRAW 0 1, PUT_BACK 0 1, MIGRATE 0 29, MIGRATE 0 31, ROLL_BACK 0 4
+            a withdrawal revives the rows of a closed erasure within a half-done one | START 6 105, ERASE 0 82, ERASE 2 91, WITHDRAW 0 19
+            or within one of two | START 2 46, ERASE 2 58, ERASE 4 113, PUT_BACK 0 97, ERASE 10 107, WITHDRAW 0 71
             """)
     void whatTheHuntFoundStaysFixed(String name, String moves) {
         assertThat(failure(moves)).as(name).isNull();

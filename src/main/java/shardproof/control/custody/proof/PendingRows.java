@@ -66,17 +66,16 @@ final class PendingRows {
     CompletableFuture<Remainder> after(Remainder resting, int shard, ProofTask.Pick pick, StoredSelector added) {
         return change(shard, pick, List.of(added))
                 .thenCompose(change -> overlaps(resting, shard, pick, added, change)
-                        .thenCompose(overlaps ->
-                                overlaps ? share(resting, shard, pick, added, change) : completedFuture(resting))
-                        .thenApply(shared -> change.by().isEmpty() && shared.equals(resting)
-                                ? resting
-                                : shared.after(added.erasure(), change.taken())));
+                        .thenCompose(overlaps -> !overlaps && change.by().isEmpty()
+                                ? completedFuture(resting)
+                                : (overlaps ? share(resting, shard, pick, added, change) : completedFuture(resting))
+                                        .thenApply(shared -> shared.after(added.erasure(), change.taken()))));
     }
 
     /** Whether the added erasure selects a row that an earlier one does. */
     private CompletableFuture<Boolean> overlaps(
             Remainder resting, int shard, ProofTask.Pick pick, StoredSelector added, SelectedSums.Change change) {
-        return resting.taken().isEmpty()
+        return resting.erasures().isEmpty()
                 ? completedFuture(false)
                 : change(shard, pick.erasing(List.of()), List.of(added)).thenApply(alone -> !alone.equals(change));
     }
