@@ -546,6 +546,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A withdrawal failed a top-up that had never needed the erasure](top-up-rests-on-unbegun-erasure.md)
 - [A withdrawal dropped an erasure whose rows all belonged to a third](withdrawal-drops-nested-erasure.md) (**left open**)
 - [A withdrawal let the rows of a closed erasure pass again](withdrawal-revives-outdated-remainder.md) (**left open**)
+- [A withdrawal made the rows of a closed erasure owed again](withdrawal-revives-rows-of-nested-erasure.md)
 - [A withdrawal owes a value again that a second redaction has covered (open)](withdrawal-undoes-second-redaction.md)
 
 ## `control.places`

@@ -71,7 +71,11 @@ record RandomOperatorCustody(
             List<String> named = openWithBlanks().filter(refusal::contains).toList();
             require(!named.isEmpty(), WAY_OUT, "no open obligation is named in: %s", refusal);
             if (waive) {
-                String[] risks = RISK.matcher(refusal).results().map(risk -> risk.group(1)).distinct().toArray(String[]::new);
+                String[] risks = RISK.matcher(refusal)
+                        .results()
+                        .map(risk -> risk.group(1))
+                        .distinct()
+                        .toArray(String[]::new);
                 reply = service.call(plain.withWaiver(REASON, risks));
                 require(reply.outcomes().getFirst().code() != Code.RELEASED_ROWS_AT_RISK, WAY_OUT, "%s", reply);
                 if (reply.outcomes().getFirst().refusal() == null) {
@@ -166,7 +170,9 @@ record RandomOperatorCustody(
         Stream<Obligation> blanks = service.jobs().stream()
                 .flatMap(job -> service.custody(job).obligations().stream())
                 .filter(Obligation::isBlank);
-        return Stream.concat(service.open().stream(), blanks).map(Obligation::id).distinct();
+        return Stream.concat(service.open().stream(), blanks)
+                .map(Obligation::id)
+                .distinct();
     }
 
     /** Empty if the work store has lost it. */
