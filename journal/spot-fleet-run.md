@@ -78,3 +78,9 @@ The same machines took 26.0 billion rows a side, and named exactly the 17,222 ke
 A partial audit took a third of a whole one's time for a 25th of its bytes. The rest was not traced; it lists the archive, asks for expiry dates, inspects the manifests and compares every tally.
 
 The cluster was held for 51 minutes, and cost 226 core-hours.
+
+## A longer job, on 0.9.0
+
+**The question.** The killed run missed its goal by a tail of 54 s and a drill-down that was 46 s slower, in a job of 375 s. A lost source chunk already passes the archive's in the queue, so that guess was wrong: it is only long, and starts again.
+If those are costs at the end of a job, a longer one should come closer to the 5% of CPU time that the deaths cost. **Does a job of nearly twice the length stay within 15% without SIGTERM, and does the final code still take it to its releases?**
+The same 32 workers are the smallest cluster with full chunks, and their disks hold the scratch of 45 billion rows.

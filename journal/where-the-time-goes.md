@@ -208,3 +208,22 @@ five seconds stayed under 65 ms. So the cost is a cold leader that cannot serve 
 
 The goal of 250 ms for `status` is met without a fail-over. The load now charges the gate's request for each archive file, which probably explains the `check`. **The later verdicts are a regression, and are not traced.**
 That build still ran its first lookups and its first join twice, and the locator trades bytes for requests, which this load limits by prefix.
+
+### The later verdicts, traced
+
+`82025159` ran once more on an idle machine, and took 293 s. Two runs on a busy one, where the leader and the simulated workers mostly wait, then showed two causes.
+
+| Seconds, one run each | Before | With the longer wait |
+|---|---|---|
+| The drill-down began | 197 | 191 |
+| The next listing began | 241 | 247 |
+| Listings in the run | 3 | 2 |
+| From the drill-down's start to the last verdict | 105 | **85** |
+| The last verdict | 302 | **276** |
+
+**A third listing cost 20 s, and is gone.** Clean shards waited for the drill-down as long as the first listing had taken. That ran out some seconds before its end, so their own listing held up the one that all other shards needed.
+They now wait that long again if most of the drill-down's tasks have ended. A fixed longer wait would have delayed them beside every long drill-down.
+
+**The locator costs the other 30 s, and stays.** Its lookups are 166,000 requests, and the load gives the whole work store one prefix of 5,500 a second. The second reads make 683,000 more, but the load speeds those up sixfold, as it did all of the old search.
+So on one prefix and at life's speed, the drill-down of the target would take 2.6 minutes, against about 1.5 before. The load limits no network, so it does not charge the 12 TB of source indexes that the locator spares.
+On real machines, whose stores limit bytes and not requests, [the drill-down fell from 45–87 s to 27](spot-fleet-run.md#the-drill-down). Which holds on Amazon depends on whether it has split the prefix by then, and we could not try that.

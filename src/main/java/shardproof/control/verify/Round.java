@@ -187,6 +187,7 @@ final class Round {
                 .map(CompletableFuture::join)
                 .filter(found -> isJudged(found.shard()) && found.facts().needsJoin())
                 .toList();
+        long tasksBefore = session.finishedTasks();
         Map<Integer, CompletableFuture<DrillDown.Outcome>> drilled = drill(damaged);
         var stores = hooks.storeReview(opened.values());
 
@@ -197,9 +198,16 @@ final class Round {
             (outcome == null ? quick : slow).add(settle(shard, compared, outcome, stores));
         });
 
-        // Clean shards wait for the drill-down of others only as long as the listing that this could save.
+        // Clean shards wait for the drill-down of others as long as the listing that this could save, and that long
+        // again
+        // if most of its tasks have ended by then. A listing that began just before its end would delay all other
+        // verdicts.
         CompletableFuture<?> allDrilled = Futures.each(slow, each -> each);
         await(CompletableFuture.anyOf(allDrilled, session.alarms.after(listingTicks + 1)));
+        if (!allDrilled.isDone()
+                && session.finishedTasks() - tasksBefore > session.scheduler.openTasks(session.job.name())) {
+            await(CompletableFuture.anyOf(allDrilled, session.alarms.after(listingTicks + 1)));
+        }
         if (allDrilled.isDone()) {
             commit(Stream.concat(quick.stream(), slow.stream()).toList());
         } else {
