@@ -32,7 +32,7 @@ Each step reports a `Risk` to the gate's `WaiverScope`, whether or not the calle
 
 - A refusal advises `--waive REASON --risk NAME`, with `last-copy:JOB`, `shared-copy:JOB`, `accepted-loss`, `stolen-key` or `silent-source:FOLDER`. Such a waiver answers nothing else.
 - A reason alone answers a request whose risks are all of one kind, unless the job has a waiver with the same reason for another kind. That stops the script whose first risk has ended and whose next one has begun.
-- A reason alone never answers a silent source. 0.8.0 had no such refusal, so no program relies on that.
+- A reason alone never answers a silent source or a shared copy. 0.8.0 had neither refusal, so no program relies on that.
 - The signed act lists its `risks`, and a later gate passes over an obligation only for the risk that it was named for. The ledger keeps the statement as text, so it has no new field.
   An act without that list still answers last copies and accepted losses of its obligations, as it did in 0.8.0.
 
@@ -41,3 +41,12 @@ Each step reports a `Risk` to the gate's `WaiverScope`, whether or not the calle
 A reason alone still answers one kind of risk that its giver may never have seen, and the last copies of several jobs at once. 0.8.0 documents that, and `--risk` avoids it.
 A name stands for all of that job's obligations that are at risk when the command runs, and not only for those of an earlier refusal.
 A program that gives one reason for two kinds of risk is now refused until it names them.
+
+## A trial
+
+A tester (a model) ran the commands on local folders. With two other archives gone, a waiver that named one of them was refused, and so were an empty name, `last-copy:` without a job, and `--risk` without a reason.
+A waiver that named both, while only one was gone, recorded only that one. The loss of the other then stopped the next release.
+
+At first a reason alone still answered a shared copy: `--waive "the trial job is gone"` released rows whose only copy another job owed. Such a waiver speaks of what a job does not compare, so this risk now needs its name.
+
+One limit was found by reading. An act has one list of risks and one of obligations, so an obligation that it names for one risk is also excused from another that it names for the same job, under that verdict.

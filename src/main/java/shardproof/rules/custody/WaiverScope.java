@@ -15,11 +15,13 @@ import shardproof.job.ShardSet;
 /**
  * The risks that one gate has found, and which of them the caller's waiver answers. A waiver that names risks answers just those.
  * One that names none answers a gate whose risks are of one kind, unless its reason has served for another kind. It never answers
- * a silent source, since any outage makes one. See journal/named-risks.md.
+ * a silent source, since any outage makes one, or a shared copy, which puts at risk rows that the job does compare. See journal/named-risks.md.
  */
 public final class WaiverScope {
     private static final String NEEDS_NAMES = ". Also, this waiver needs --risk, since a reason alone serves for only"
-            + " one kind of risk, and never for a source that does not answer";
+            + " one kind of risk, and never for a shared copy or a source that does not answer";
+
+    private static final Set<Risk.Kind> ONLY_BY_NAME = Set.of(Risk.Kind.SILENT_SOURCE, Risk.Kind.SHARED_COPY);
 
     private final boolean given;
     private final Set<String> named;
@@ -60,7 +62,7 @@ public final class WaiverScope {
     private boolean answers(Risk risk) {
         return given
                 && (named.isEmpty()
-                        ? kinds.size() == 1 && risk.kind() != Risk.Kind.SILENT_SOURCE
+                        ? kinds.size() == 1 && !ONLY_BY_NAME.contains(risk.kind())
                         : named.contains(risk.name()));
     }
 

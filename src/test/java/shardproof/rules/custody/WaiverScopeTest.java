@@ -20,8 +20,9 @@ class WaiverScopeTest {
 
     @ParameterizedTest
     @EnumSource
-    void aReasonAloneAnswersOneKindOfRiskAndNoSilentSource(Risk.Kind kind) throws BadEvidenceException {
-        assertThat(passes(new WaiverScope("why", List.of(), NONE), kind)).isEqualTo(kind != Risk.Kind.SILENT_SOURCE);
+    void aReasonAloneAnswersOneKindOfRiskAndNoSilentSourceOrSharedCopy(Risk.Kind kind) throws BadEvidenceException {
+        boolean needsNoName = kind != Risk.Kind.SILENT_SOURCE && kind != Risk.Kind.SHARED_COPY;
+        assertThat(passes(new WaiverScope("why", List.of(), NONE), kind)).isEqualTo(needsNoName);
         for (Risk.Kind other : othersThan(kind)) {
             assertThat(passes(new WaiverScope("why", List.of(), NONE), kind, other))
                     .isFalse();
@@ -34,7 +35,7 @@ class WaiverScopeTest {
                             new WaiverScope(
                                     "new", List.of(), recorded(risk(other).name())),
                             kind))
-                    .isEqualTo(kind != Risk.Kind.SILENT_SOURCE);
+                    .isEqualTo(needsNoName);
         }
     }
 
