@@ -1,6 +1,7 @@
 package shardproof.task;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.manifest.Page;
@@ -12,6 +13,7 @@ public sealed interface ScanTask<R extends Result> extends Task<R> {
      * Reads a chunk's files, for their checksums, their summary and the index of their keys.
      *
      * @param base an earlier scan of some of the same files, which need not be read again
+     * @param baseExpiry that scan's {@link ScanResult.Scanned#firstExpiry}
      * @param earlierPage the page of an earlier reading of the very same files, whose checksums should not have changed
      * @param tallies whether it also sums up the rows by tenant
      * @param skipping null unless these are archive files, and the job has a range
@@ -21,12 +23,13 @@ public sealed interface ScanTask<R extends Result> extends Task<R> {
             Chunk chunk,
             Ref files,
             @Nullable Stored base,
+            @Nullable Instant baseExpiry,
             @Nullable String earlierPage,
             boolean tallies,
             @Nullable Skipping skipping)
             implements ScanTask<ScanResult.ScanOutcome>, Kept<ScanResult.ScanOutcome> {
         public Scan(Chunk chunk, Ref files) {
-            this(chunk, files, null, null, false, null);
+            this(chunk, files, null, null, null, false, null);
         }
     }
 

@@ -207,6 +207,7 @@ public final class WatchedStore implements Store {
             throws IOException {
         read(file, into);
         listener.fetched(file.size());
+        Optional.ofNullable(expiries.get(file.path())).ifPresent(listener::expiresAt);
         return Optional.of(new Checked(Optional.empty())).filter(_ -> keepsChecksum.test(file.path()));
     }
 

@@ -163,6 +163,7 @@ public final class ScanCache {
                 chunk,
                 list,
                 base == null ? null : base.scan().stored(),
+                base == null ? null : base.scan().firstExpiry(),
                 earlierPage(chunk),
                 tallies && chunk.owner() == FileRole.ARCHIVE,
                 offer == null ? null : offer.skipping());

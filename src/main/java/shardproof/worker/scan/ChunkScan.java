@@ -114,7 +114,9 @@ public final class ChunkScan {
         skipped.findAmong(Sets.difference(listed, inherited.keySet()), context);
         ScanFaults faults = new ScanFaults(findings);
         TenantDigests tenants = task.tallies() && inherited.isEmpty() ? new TenantDigests(context.job) : null;
-        findings.expires(from == null ? null : from.firstExpiry());
+        if (from != null || !inherited.isEmpty()) {
+            findings.expires(from == null ? task.baseExpiry() : from.firstExpiry());
+        }
         int begun = from == null ? 0 : from.files();
         FileScans.Reached reached = new FileScans(context, reader, summary, index, tenants, faults)
                 .scan(splits, inherited, skipped, begun, parts.count());

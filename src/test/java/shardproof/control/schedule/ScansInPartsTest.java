@@ -12,8 +12,11 @@ import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -140,6 +143,32 @@ class ScansInPartsTest extends OnNodes {
         sound.rot(site.path(archive(0)).toString(), Row.file(Row.altered(0)).bytes());
 
         assertThat(verdicts(site.audit()).getFirst()).isNotEqualTo(VERIFIED);
+    }
+
+    /** Only that date has an audit on Amazon ask each file. */
+    @Test
+    void aDateThatAReadAnnouncesOutlastsCheckpointsAndTheNextScan() throws IOException {
+        Instant date = Instant.parse("2100-01-01T00:00:00Z");
+        sound.expiries.put(site.path(archive(0)).toString(), date);
+        List<Optional<Instant>> dates = new CopyOnWriteArrayList<>();
+        Worker.Runner inParts = work;
+        work = (given, context, beforeFile) -> {
+            Report report = inParts.run(given, context, beforeFile);
+            if (report.result() instanceof ScanResult.Scanned scan
+                    && scan.chunk().owner() == FileRole.ARCHIVE) {
+                dates.add(Optional.ofNullable(scan.firstExpiry()));
+            }
+            return report;
+        };
+        site.verify();
+        assertThat(dates).containsExactly(Optional.of(date));
+
+        site.write(archive(4), Row.all(4).reversed());
+        sound.takeReads();
+        site.verify();
+
+        assertThat(sound.takeReads()).singleElement().asString().contains(archive(4));
+        assertThat(dates).containsExactly(Optional.of(date), Optional.of(date));
     }
 
     /** The rotten file lies before or after the checkpoint at which the leader and the worker are replaced. */
