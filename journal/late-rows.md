@@ -70,6 +70,10 @@ They were not timed apart. The table has the nanoseconds for a row of four narro
 
 The best runs differ by about a nanosecond at most, either way. Keys of text were not timed. They pay for a whole second pass, and save less.
 
+A tester (a model) then looked for sound keys that the new checks would refuse. It ran real top-ups of 300 rows on 12,000 released ones, for twelve kinds of key: text of five patterns of length, UUIDs as bytes and as text,
+decimals, timestamps, bytes that end in zeros, negative integers and floats. Each stood in one of three places: alone, before a tenant or after it. Files were written with and without dictionaries.
+All twelve passed, and all were refused when one late row repeated an owed key. The trial flipped no bit in memory and timed nothing.
+
 ## Measured
 
 `command_costs.py topups --count 3 --relist 3s` ran real processes on four cores of a busy machine: three control nodes, two workers and a mock S3. The archive has 30 days.

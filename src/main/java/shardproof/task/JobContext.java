@@ -32,7 +32,7 @@ public record JobContext(
     public static final String RESULTS = Json.sha256("tasks 10", ReaderVersion.CURRENT, RowScanner.ALGORITHMS);
 
     /** Differs between any two builds of which one could not work for the other. */
-    public static final String SOFTWARE = Json.sha256("protocol 10", RESULTS);
+    public static final String SOFTWARE = Json.sha256("protocol 11", RESULTS);
 
     /** Gives each of the job's columns the slot of its position. */
     public JobContext(String id, Job job, String hashKey) {

@@ -15,10 +15,19 @@ public sealed interface ProbeResult extends Result {
      * @param first by shard, or under {@code FileEntry.ANY_SHARD} for files of several, the file that expires first
      * @param absent a file that the store lists but no longer has; the search has then stopped
      * @param untold why nothing is known of some other files than {@code first}
+     * @param stoppedAfter the number of the part's pages that are done, if another task has to ask about the rest
      */
     @JsonTypeName("expiries")
-    record Expiries(Map<Integer, Expiring> first, @Nullable String absent, Result.@Nullable Refused untold)
-            implements ProbeResult {}
+    record Expiries(
+            Map<Integer, Expiring> first,
+            @Nullable String absent,
+            Result.@Nullable Refused untold,
+            @Nullable Integer stoppedAfter)
+            implements ProbeResult {
+        public Expiries(Map<Integer, Expiring> first, @Nullable String absent, Result.@Nullable Refused untold) {
+            this(first, absent, untold, null);
+        }
+    }
 
     record Expiring(String path, Instant at) {}
 

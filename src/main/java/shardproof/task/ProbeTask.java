@@ -39,6 +39,7 @@ public sealed interface ProbeTask<R extends Result> extends Task<R> {
      * @param eachFile whether each file is asked, even if its page and the store's rules suggest the answer. Amazon can
      *     give a file another key and leave its listing as it was, and it acts on a changed rule only after a delay, so
      *     nothing else is exact (journal/one-question-for-each-file.md).
+     * @param done how many of the part's first pages an earlier task has asked about
      */
     @JsonTypeName("expiry")
     record Expiry(
@@ -48,8 +49,20 @@ public sealed interface ProbeTask<R extends Result> extends Task<R> {
             int parts,
             boolean looksAround,
             @Nullable AnyArchive archive,
-            boolean eachFile)
+            boolean eachFile,
+            int done)
             implements ProbeTask<ProbeResult.Expiries> {
+
+        public Expiry(
+                String node,
+                List<Integer> shards,
+                int part,
+                int parts,
+                boolean looksAround,
+                @Nullable AnyArchive archive,
+                boolean eachFile) {
+            this(node, shards, part, parts, looksAround, archive, eachFile, 0);
+        }
 
         public Expiry(
                 String node,
@@ -64,6 +77,11 @@ public sealed interface ProbeTask<R extends Result> extends Task<R> {
         /** Only the first part looks around. */
         public Expiry withPart(int other) {
             return new Expiry(node, shards, other, parts, looksAround && other == 0, archive, eachFile);
+        }
+
+        /** The rest of the same part. */
+        public Expiry after(int pages) {
+            return new Expiry(node, shards, part, parts, looksAround, archive, eachFile, pages);
         }
     }
 

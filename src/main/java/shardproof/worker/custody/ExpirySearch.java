@@ -49,14 +49,19 @@ import shardproof.workstore.ReadAhead;
  * they would follow their source's deletion. A file of which it does not tell hides no other file's date.
  */
 final class ExpirySearch {
-    /** The pages of so many files are held and asked about together. */
-    private static final int FILES_AT_ONCE = 40_000;
+    /**
+     * The pages of so many files are held and asked about together, and a task that has asked about as many leaves the rest to
+     * another. When 64 tasks share the request rate of one prefix, that takes two minutes.
+     */
+    private static final int FILES_AT_ONCE = 10_000;
 
     private final Store store;
     private final String archive;
     private final TaskContext context;
     private final Map<Integer, ProbeResult.Expiring> first = new TreeMap<>();
     private Result.@Nullable Refused untold;
+    private int filesAsked;
+    private @Nullable Integer stoppedAfter;
 
     /** What the store has said of one file. */
     private record Told(Retention.Outlook outlook, Result.@Nullable Refused untold) {}
@@ -67,7 +72,7 @@ final class ExpirySearch {
         this.context = context;
     }
 
-    /** Asks about every file with the shards' rows on this task's pages. */
+    /** Asks about every file with the shards' rows on this task's pages, or says how far it has come. */
     static ProbeResult.Expiries run(ProbeTask.Expiry task, TaskContext context) throws IOException {
         ProbeTask.AnyArchive other = task.archive();
         ExpirySearch search = other == null
@@ -76,23 +81,33 @@ final class ExpirySearch {
                         context.reaching(other.layout().profiles()).store,
                         Locations.topFolder(other.layout().archivePath()),
                         context);
+        return search.answer(task);
+    }
+
+    private ProbeResult.Expiries answer(ProbeTask.Expiry task) throws IOException {
+        ProbeTask.AnyArchive other = task.archive();
+        stoppedAfter = null;
         try {
-            search.search(task, other == null ? new ProbeTask.AnyArchive(context.job, List.of()) : other);
+            search(task, other == null ? new ProbeTask.AnyArchive(context.job, List.of()) : other);
         } catch (ListedButAbsentException e) {
             return new ProbeResult.Expiries(Map.of(), e.path(), null);
         } catch (RefusalException e) {
-            search.note((Result.Refused) e.trouble());
+            note((Result.Refused) e.trouble());
         } catch (WorkerFaultException e) {
             if (other == null) {
                 throw e;
             }
-            search.note(Result.Refused.of(new Refusal(e.code(), String.valueOf(e.getMessage()))));
+            note(Result.Refused.of(new Refusal(e.code(), String.valueOf(e.getMessage()))));
         }
         // Another worker may have the rights that this one lacks, and gets a task that is refused.
-        if (other == null && search.untold != null && search.first.isEmpty()) {
-            throw new RefusalException(search.untold);
+        if (other == null && untold != null && first.isEmpty()) {
+            if (stoppedAfter == null) {
+                throw new RefusalException(untold);
+            }
+            // No task follows one that is refused, so it would hide the dates on the later pages.
+            return answer(task.after(stoppedAfter));
         }
-        return new ProbeResult.Expiries(search.first, null, search.untold);
+        return new ProbeResult.Expiries(first, null, untold, stoppedAfter);
     }
 
     private void search(ProbeTask.Expiry task, ProbeTask.AnyArchive asked) throws IOException {
@@ -112,7 +127,7 @@ final class ExpirySearch {
         if (keyring.isPresent()) {
             requireUsable(keyring.get());
         }
-        if (task.part() == 0) {
+        if (task.part() == 0 && stoppedAfter == null) {
             requireNoReplica(asked.layout().sources(), task);
         }
     }
@@ -157,10 +172,18 @@ final class ExpirySearch {
         String below = node.facts().get(Node.ARCHIVE);
         List<Page> pages = (below == null ? node : Node.parse(evidence.get(below))).pages();
         List<Page> own = IntStream.iterate(task.part(), index -> index < pages.size(), index -> index + task.parts())
+                .skip(task.done())
                 .mapToObj(pages::get)
                 .toList();
         Set<Integer> shards = Set.copyOf(task.shards());
+        int done = task.done();
+        filesAsked = 0;
         for (List<Page> batch : SameFiles.batches(own, FILES_AT_ONCE)) {
+            if (filesAsked >= FILES_AT_ONCE) {
+                stoppedAfter = done;
+                return;
+            }
+            done += batch.size();
             List<List<FileEntry>> byPage = new ArrayList<>();
             evidence.readAhead()
                     .forEach(
@@ -196,6 +219,7 @@ final class ExpirySearch {
 
     private void askOfEach(Retention retention, List<FileEntry> files, BiConsumer<FileEntry, Retention.Outlook> answers)
             throws IOException {
+        filesAsked += files.size();
         ReadAhead.forPath(archive)
                 .forEach(files, _ -> 0, entry -> tell(retention, entry.file().physical()), (entry, told) -> {
                     keep(entry, told);

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.job.CsvDialect;
 import shardproof.job.Job;
 import shardproof.job.SideSettings;
 import shardproof.job.SourceTraits;
@@ -28,7 +29,8 @@ class LastCopyRuleTest {
             "more", Owings.COLUMNS + ", added: int",
             "renamed", "id: int, year: int, content: string",
             "retyped", "id: int, year: int, body: jsonb",
-            "other", "id: int, price: int");
+            "other", "id: int, price: int",
+            "timed", "id: int, at: timestamp");
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -75,6 +77,8 @@ class LastCopyRuleTest {
             other   | names: {price: [a, b]} | true
             other   | uncompared: [x]        | true
             other   | nulls: {price: ''}     | true
+            timed   |                        | false
+            timed   | units: {at: millis}    | true
             fewer   |                        | true
             retyped |                        | true
             """)
@@ -83,6 +87,28 @@ class LastCopyRuleTest {
 
         assertThat(LastCopyRule.of(job, job.settingsOf(0)).mayDestroyValues(owed("/kept/")))
                 .isEqualTo(destroys);
+    }
+
+    @Test
+    void soMayThatOfCsvWhichAnotherDialectReadsOtherwise() {
+        Job job = job("other", "");
+
+        assertThat(LastCopyRule.of(job, job.settingsOf(0).withCsv(CsvDialect.DEFAULT))
+                        .mayDestroyValues(owed("/kept/")))
+                .isTrue();
+    }
+
+    @Test
+    void soMayThatOfAJobWhichKeepsItsArchiveForAShorterTime() {
+        Job job = Owings.job(
+                "next",
+                requireNonNull(COLUMNS.get("other")),
+                "path: '/next/{shard}/'",
+                "path: /cold/, keptUntil: 2999-01-01",
+                "");
+
+        assertThat(LastCopyRule.of(job, job.settingsOf(0)).mayDestroyValues(owed("/kept/")))
+                .isTrue();
     }
 
     @Test

@@ -3,6 +3,7 @@ package shardproof.control.custody.proof;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Ordering;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.Comparator;
@@ -43,6 +44,15 @@ public record ExpiryDates(
         @Nullable String absent) {
     private static final int MOST_ASKERS = 3;
 
+    /** What the workers have said of one task. The one that has come least far says where the next task begins. */
+    private record Answers(ExpiryDates dates, @Nullable Integer stoppedAfter) {
+        Answers and(Answers other) {
+            return new Answers(
+                    all(List.of(dates, other.dates)),
+                    Ordering.<Integer>natural().nullsLast().min(stoppedAfter, other.stoppedAfter));
+        }
+    }
+
     /**
      * Runs every part of a question. A replica behind the same name can have every file and none of the rules, so several
      * workers ask a store that may have one, and the earliest date counts. A folder has no rules to ask about.
@@ -53,12 +63,7 @@ public record ExpiryDates(
             SecondLook look, ProbeTask.Expiry question, boolean permitsDeletion) {
         return Futures.each(
                         ContiguousSet.closedOpen(0, question.parts()),
-                        part -> askInTurn(
-                                look,
-                                question.withPart(part),
-                                WorkerChoice.avoiding(Set.of()),
-                                Set.of(),
-                                permitsDeletion))
+                        part -> askToEnd(look, question.withPart(part), permitsDeletion))
                 .thenApply(ExpiryDates::all);
     }
 
@@ -72,13 +77,26 @@ public record ExpiryDates(
                 : "the work store has lost a list of its files";
     }
 
-    private static CompletableFuture<ExpiryDates> askInTurn(
+    /** A part is a chain of short tasks, so that a lost worker costs only one of them. */
+    private static CompletableFuture<ExpiryDates> askToEnd(
+            SecondLook look, ProbeTask.Expiry task, boolean permitsDeletion) {
+        return askInTurn(look, task, WorkerChoice.avoiding(Set.of()), Set.of(), permitsDeletion)
+                .thenCompose(found -> {
+                    Integer done = found.stoppedAfter();
+                    return done == null
+                            ? completedFuture(found.dates())
+                            : askToEnd(look, task.after(done), permitsDeletion)
+                                    .thenApply(rest -> all(List.of(found.dates(), rest)));
+                });
+    }
+
+    private static CompletableFuture<Answers> askInTurn(
             SecondLook look, ProbeTask.Expiry task, WorkerChoice choice, Set<String> asked, boolean needsAnother) {
         Session session = look.session();
         return session.tasks
                 .run(task, choice)
                 .thenCompose(found -> {
-                    ExpiryDates own = of(found, task.shards());
+                    var own = new Answers(of(found, task.shards()), found.stoppedAfter());
                     Set<String> all = new HashSet<>(asked);
                     boolean mayAskMore = all.add(choice.finisher().id())
                             && all.size() < MOST_ASKERS
@@ -87,9 +105,10 @@ public record ExpiryDates(
                         return completedFuture(own);
                     }
                     WorkerChoice other = needsAnother ? look.after(choice.finisher()) : WorkerChoice.avoiding(all);
-                    return askInTurn(look, task, other, all, false).thenApply(next -> all(List.of(own, next)));
+                    return askInTurn(look, task, other, all, false).thenApply(own::and);
                 })
-                .exceptionally(failure -> new ExpiryDates(Map.of(), List.of(TaskFailedException.of(failure)), null));
+                .exceptionally(failure ->
+                        new Answers(new ExpiryDates(Map.of(), List.of(TaskFailedException.of(failure)), null), null));
     }
 
     private static ExpiryDates of(ProbeResult.Expiries found, List<Integer> shards) {

@@ -55,7 +55,7 @@ public record ListReview(Session session, JobState before, String caller) {
                         && owed.home().folder().equals(archive)))
                 .filter(owed -> standing.stream().anyMatch(shard -> !Scopes.areDisjoint(session.job, shard, owed)))
                 .toList();
-        return owing.provedApart(session, near, List.of(archive), _ -> false).thenCompose(proved -> {
+        return owing.provedApart(session, near, List.of(archive), _ -> true).thenCompose(proved -> {
             List<Obligation> unsafe =
                     near.stream().filter(owed -> !proved.contains(owed.id())).toList();
             return StaleLists.ofSourcesAt(session, owing.open().keySet(), now, standing)

@@ -72,7 +72,8 @@ final class SharedCopyStep {
                 .toList();
         // An heir may still name this archive, whose files prove nothing here.
         List<String> without = asked.stream().anyMatch(this::isNamedWithin) ? List.of() : List.of(archive);
-        return owing.provedApart(session, asked, without, List.of(), _ -> false).thenAccept(found -> {
+        boolean permitsDeletion = !candidates.request.certificateOnly();
+        return owing.provedApart(session, asked, without, List.of(), _ -> permitsDeletion).thenAccept(found -> {
             foundAtHome.addAll(found.lasting());
             for (int shard : candidates.shards()) {
                 Predicate<Obligation> waived = session.state()

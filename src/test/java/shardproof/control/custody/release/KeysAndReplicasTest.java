@@ -14,16 +14,19 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
 import javax.net.ServerSocketFactory;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,7 +66,7 @@ class KeysAndReplicasTest {
 
     private final Map<String, Bucket> buckets = new ConcurrentHashMap<>();
     private final Set<String> disabledKeys = ConcurrentHashMap.newKeySet();
-    private final List<LoopbackS3.Request> requests = new CopyOnWriteArrayList<>();
+    private final Queue<LoopbackS3.Request> requests = new ConcurrentLinkedQueue<>();
     private volatile Answer rulesOfSource = NO_RULES;
     private volatile @Nullable Answer lifecycle;
     private volatile boolean sourceRejectsKeys;
@@ -200,6 +203,93 @@ class KeysAndReplicasTest {
 
         JobStatus status = service.call(new Request.Status("notes", null, null, false));
         assertThat(status.shards().getFirst().verdict()).hasToString(verdict);
+    }
+
+    /** The manual advises a verify just before a repair, since a list may have been made while the other copy was sound. */
+    @Test
+    void soDoesTheReviewOfAStandingList() throws IOException {
+        aListThatLetsARepairRemoveRowsAsksEachFileThereToo("none", "MISMATCH");
+        disabledKeys.add("stray");
+
+        verify("notes", "other/dump/", "lake/copy/");
+
+        JobStatus status = service.call(new Request.Status("notes", null, null, false));
+        assertThat(status.shards().getFirst().verdict()).hasToString("REFUSED");
+    }
+
+    /** The second archive may be a copy of the first one's file, and then the only one for two equal rows. */
+    @Test
+    void aGateOfEqualRowsAsksEachFileOfTheirOtherHome() throws IOException {
+        onAmazon();
+        putMany("arc/rows/", "common");
+        assertThat(check(verifyRepeating("owing", "src/export/", 400, "arc/rows/"))).isNull();
+        put("other/dump/1", row(1200));
+        put("lake/copy/1", row(1200));
+        Job job = verifyRepeating("notes", "other/dump/", 1, "lake/copy/");
+        put("arc/rows/1200", row(1200).withHeader(KEY, "stray"));
+        requests.clear();
+        assertThat(certify(job)).isNull();
+        assertThat(requestsFor("HEAD", "rows/")).hasSizeLessThan(10);
+        assertThat(check(job)).isNull();
+
+        disabledKeys.add("stray");
+
+        assertThat(check(job)).extracting(Refusal::code).isEqualTo(Code.UNACCOUNTED);
+    }
+
+    /** A migration's release moves the obligation, so later gates rely on the new archive's files. */
+    @Test
+    void anObligationMovesOnlyToFilesThatAreEachAsked() throws IOException {
+        Job later = otherTable(", uncompared: [note]", "");
+        putMany("cold/rows/", "common");
+        var release = new Request.Check(
+                verify("migration", "arc/rows/", "cold/rows/"), List.of(new Request.Claim(0, null, null)), true);
+        put("cold/rows/1200", row(1200).withHeader(KEY, "stray"));
+        disabledKeys.add("stray");
+        assertThat(service.call(release).outcomes().getFirst().refusal()).contains("cold/rows/1200");
+
+        disabledKeys.clear();
+        verify("migration", "arc/rows/", "cold/rows/");
+        assertThat(service.call(release).outcomes().getFirst().refusal()).isNull();
+        bucket("arc").objects().clear();
+
+        assertThat(check(later)).isNull();
+        assertStoppedBy(later, "stray");
+    }
+
+    /** So a worker that lives for minutes can finish each task. A date that one task has found outlasts the next. */
+    @Test
+    @Tag("slow")
+    void aTaskHandsOnItsLaterPagesAfterTenThousandRequests() throws Exception {
+        int files = 12_500;
+        onAmazon();
+        ServedObject file = row(1).withHeader(KEY, "common");
+        for (int id = 0; id < files; id++) {
+            put("arc/rows/" + (1_000_000 + id), file);
+        }
+        put(
+                "src/export/all",
+                ServedObject.of(new TestFile(TestColumn.longs(
+                                "id", Collections.nCopies(files, 1L).toArray()))
+                        .bytes()));
+        Job job = verifyRepeating("notes", "src/export/", files, "arc/rows/");
+        assertThat(check(job)).isNull();
+        String last = "rows/" + (1_000_000 + files - 1);
+        put("arc/" + last, file.withHeader("x-amz-expiration", "expiry-date=\"01 Jan 2100 00:00:00 GMT\""));
+
+        requests.clear();
+        assertRefused(job, last);
+        assertEachIsAskedOnce(files);
+        assertThat(requests.stream().filter(request -> request.query().containsKey("lifecycle")))
+                .as("each task reads the rules")
+                .hasSize(2);
+
+        put("arc/rows/1000007", file.withHeader("x-amz-expiration", "expiry-date=\"01 Jan 2099 00:00:00 GMT\""));
+        assertRefused(job, "rows/1000007");
+
+        // To an audit, a date that cannot be read is only a warning. It must not hide the last file's.
+        put("arc/rows/1000007", file.withHeader("x-amz-expiration", "soon"));
+        assertThat(Auditor.findings(audit("notes"))).containsExactly("0 archive-expires");
     }
 
     /** The source's only file has an owed id for its name. */
@@ -686,6 +776,11 @@ class KeysAndReplicasTest {
         return verify(name, "id", source, "", archive, settings);
     }
 
+    /** A job whose source is counted here has {@code unique: false}. */
+    private Job verifyRepeating(String name, String source, int rows, String archive) throws IOException {
+        return verify(name, "id", source, ", rows: " + rows, archive, "");
+    }
+
     private Job verify(String name, String column, String source, String ofSource, String archive, String ofArchive)
             throws IOException {
         JobFile file = JobFile.load(Files.writeString(
@@ -693,10 +788,11 @@ class KeysAndReplicasTest {
                 name: %1$s
                 columns: {%2$s: int}
                 key: %2$s
+                unique: %7$b
                 shards: {count: 1, column: %2$s, rule: modulo}
                 source: {path: 's3://%3$s', assume: [complete-listing]%4$s}
                 archive: {path: 's3://%5$s', assume: [visible-expiry, separate-copy]%6$s}
-                """.formatted(name, column, source, ofSource, archive, ofArchive)));
+                """.formatted(name, column, source, ofSource, archive, ofArchive, !ofSource.contains("rows:"))));
         long run = service.call(new Request.Verify(file.job(), file.map(), List.of(0), false, false))
                 .run();
         while (service.call(new Request.Status(name, null, null, true)).finishedRun() < run) {

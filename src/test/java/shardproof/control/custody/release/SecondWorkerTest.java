@@ -22,6 +22,11 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import shardproof.worker.TaskRunner;
+import shardproof.task.Report;
+import shardproof.task.ProbeResult;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.time.Instant;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.JobStatus;
@@ -200,6 +205,32 @@ class SecondWorkerTest extends OnNodes {
         assertThat(site.release(0, null).refusal()).isNull();
 
         assertThat(listersByStart.asMap().values()).hasSizeGreaterThan(1).allMatch(workers -> workers.size() == 2);
+    }
+
+    /** Only one worker's store has the date, and its first task stops short of that file. */
+    @Test
+    void theQuestionAboutExpiryGoesOnUntilBothHaveReachedTheLastPage() throws IOException {
+        MemoryStore objects = new MemoryStore();
+        Place balancer = new Place("https://store.example");
+        moveToBucket(objects, balancer);
+        WatchedStore expiring = through(objects, balancer);
+        join("odd", expiring);
+        join("sound", through(objects, balancer));
+        site.verify();
+        expiring.expiries.put("s3://input/" + Site.archive(0), Instant.parse("2100-01-01T00:00:00Z"));
+        var stopped = new ProbeResult.Expiries(Map.of(), null, null, 0);
+        var hasStopped = new AtomicBoolean();
+        work = (given, context, beforeFile) -> {
+            Report report = TaskRunner.run(given, context, beforeFile);
+            return report.result() instanceof ProbeResult.Expiries found
+                            && !found.first().isEmpty()
+                            && !hasStopped.getAndSet(true)
+                    ? new Report(report.id(), report.job(), report.revision(), stopped, report.filesRead(), report.bytesRead(), report.bytesFetched(), report.scratchBytes())
+                    : report;
+        };
+
+        assertThat(site.release(0, null).code()).isEqualTo(Code.ARCHIVE_EXPIRES);
+        assertThat(hasStopped).isTrue();
     }
 
     @Test
