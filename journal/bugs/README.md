@@ -478,6 +478,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A source that did not answer counted as empty](silent-source-counts-as-empty.md)
 - [A file that came and went fails an audit](stray-file-fails-audit.md)
 - [A `chmod` made a released file an archive file](touched-released-file-is-an-archive.md)
+- [Two proofs at another archive missed a dead key](two-proofs-took-recorded-keys.md)
 - [A source that was not listed confirmed its release](unlisted-source-confirms-old-release.md)
 - [A backup became the archive without `--moved`](unmounted-home-looks-vacated.md) (**left open**)
 - [A waiver that named nothing later freed a last copy](waiver-covers-later-obligations.md)

@@ -73,21 +73,23 @@ final class SharedCopyStep {
         // An heir may still name this archive, whose files prove nothing here.
         List<String> without = asked.stream().anyMatch(this::isNamedWithin) ? List.of() : List.of(archive);
         boolean permitsDeletion = !candidates.request.certificateOnly();
-        return owing.provedApart(session, asked, without, List.of(), _ -> permitsDeletion).thenAccept(found -> {
-            foundAtHome.addAll(found.lasting());
-            for (int shard : candidates.shards()) {
-                Predicate<Obligation> waived = session.state()
-                        .custody()
-                        .waivers()
-                        .namedFor(candidates.certificate(shard), Risk.Kind.SHARED_COPY, Obligation::job);
-                object(
-                        shard,
-                        rivals(rule, shard, chosen)
-                                .filter(owed -> untested.contains(owed.id()) && !foundAtHome.contains(owed.id()))
-                                .filter(waived.negate())
-                                .toList());
-            }
-        });
+        return owing.provedApart(session, asked, without, List.of(), _ -> permitsDeletion)
+                .thenAccept(found -> {
+                    foundAtHome.addAll(found.lasting());
+                    for (int shard : candidates.shards()) {
+                        Predicate<Obligation> waived = session.state()
+                                .custody()
+                                .waivers()
+                                .namedFor(candidates.certificate(shard), Risk.Kind.SHARED_COPY, Obligation::job);
+                        object(
+                                shard,
+                                rivals(rule, shard, chosen)
+                                        .filter(owed ->
+                                                untested.contains(owed.id()) && !foundAtHome.contains(owed.id()))
+                                        .filter(waived.negate())
+                                        .toList());
+                    }
+                });
     }
 
     private void object(int shard, List<Obligation> unproved) {

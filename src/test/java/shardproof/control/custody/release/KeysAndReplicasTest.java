@@ -222,7 +222,8 @@ class KeysAndReplicasTest {
     void aGateOfEqualRowsAsksEachFileOfTheirOtherHome() throws IOException {
         onAmazon();
         putMany("arc/rows/", "common");
-        assertThat(check(verifyRepeating("owing", "src/export/", 400, "arc/rows/"))).isNull();
+        assertThat(check(verifyRepeating("owing", "src/export/", 400, "arc/rows/")))
+                .isNull();
         put("other/dump/1", row(1200));
         put("lake/copy/1", row(1200));
         Job job = verifyRepeating("notes", "other/dump/", 1, "lake/copy/");
@@ -783,8 +784,7 @@ class KeysAndReplicasTest {
 
     private Job verify(String name, String column, String source, String ofSource, String archive, String ofArchive)
             throws IOException {
-        JobFile file = JobFile.load(Files.writeString(
-                folder.resolve(name + ".yaml"), """
+        JobFile file = JobFile.load(Files.writeString(folder.resolve(name + ".yaml"), """
                 name: %1$s
                 columns: {%2$s: int}
                 key: %2$s
@@ -792,7 +792,8 @@ class KeysAndReplicasTest {
                 shards: {count: 1, column: %2$s, rule: modulo}
                 source: {path: 's3://%3$s', assume: [complete-listing]%4$s}
                 archive: {path: 's3://%5$s', assume: [visible-expiry, separate-copy]%6$s}
-                """.formatted(name, column, source, ofSource, archive, ofArchive, !ofSource.contains("rows:"))));
+                """.formatted(
+                        name, column, source, ofSource, archive, ofArchive, !ofSource.contains("rows:"))));
         long run = service.call(new Request.Verify(file.job(), file.map(), List.of(0), false, false))
                 .run();
         while (service.call(new Request.Status(name, null, null, true)).finishedRun() < run) {

@@ -11,22 +11,19 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import shardproof.worker.TaskRunner;
-import shardproof.task.Report;
-import shardproof.task.ProbeResult;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.time.Instant;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.JobStatus;
@@ -47,7 +44,10 @@ import shardproof.store.Place;
 import shardproof.store.Replication;
 import shardproof.task.ListingResult;
 import shardproof.task.ListingTask;
+import shardproof.task.ProbeResult;
 import shardproof.task.ProbeTask;
+import shardproof.task.Report;
+import shardproof.worker.TaskRunner;
 import shardproof.workstore.MemoryStore;
 
 /** Nothing that permits a deletion rests on one worker's view of a file server, or of an S3 store other than Amazon's. */
@@ -225,7 +225,15 @@ class SecondWorkerTest extends OnNodes {
             return report.result() instanceof ProbeResult.Expiries found
                             && !found.first().isEmpty()
                             && !hasStopped.getAndSet(true)
-                    ? new Report(report.id(), report.job(), report.revision(), stopped, report.filesRead(), report.bytesRead(), report.bytesFetched(), report.scratchBytes())
+                    ? new Report(
+                            report.id(),
+                            report.job(),
+                            report.revision(),
+                            stopped,
+                            report.filesRead(),
+                            report.bytesRead(),
+                            report.bytesFetched(),
+                            report.scratchBytes())
                     : report;
         };
 
