@@ -26,6 +26,8 @@ Where it could, it also released a top-up, closed one erasure and left another h
 In each, the verdicts, the history's events and the public key were as before, and so were the obligations in the stories with erasures. After `verify`, the old certificate passed `check`, the half-deleted release was finished with `delete-released`, a further top-up passed,
 and an audit found a planted loss. Each old bundle passed its audit once the open erasure was carried out, failed it after a loss, and was restored into an empty state. Each cluster lost its leader, gained a member and removed another.
 
+Most of these ran on a build from before the last fixes. We repeated the clusters of `84a5cb1f` and `82025159`, and the states of `1bc0cf70` and `4733ff5c`, on `4e911d94`.
+
 One more cluster of 0.8.0 had snapshots, 600 released shards, and the walk-through's job on MinIO and PostgreSQL. We upgraded it between a release and its deletion, and the rest of the walk-through passed.
 With one worker, `check` exited with 3, as the changelog says. The demo and the walk-through also ran from the unpacked archive, and the demo from a clone of a `file://` URL.
 
