@@ -35,4 +35,4 @@ Most of the rest is starts of the JVM and of the AWS CLI.
 
 The three mended refusals, and the question about a folder's column, were only read.
 
-No edit of an existing test in these fixes loosens it. The random operator's model now forbids a deleted row in its unredacted form too, which makes it demand a refusal where it demanded a pass. That follows the manual, by which a deleted row is known by its key.
+No edit of an existing test in these fixes loosens it. The random operator's model now forbids a deleted row in its unredacted form too. That follows the manual, by which a deleted row is known by its key.

@@ -104,7 +104,7 @@ class GuardedDeletionTest {
     Path root;
 
     /** MinIO ignores the conditions of a deletion. */
-    private enum Server {
+    enum Server {
         MINIO,
         MIRROR,
         SEAWEED_FS;
