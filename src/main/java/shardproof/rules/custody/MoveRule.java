@@ -39,6 +39,21 @@ public final class MoveRule {
                         || successors.get().contains(owed.home().folder()));
     }
 
+    /**
+     * Tells the job's obligations whose home is a copy that the job has left for {@code archive}, where no run has found their rows yet.
+     * That copy may go at any time.
+     */
+    public static Predicate<Obligation> staysBehind(Job job, Home archive, List<Custody> custodies) {
+        Predicate<Obligation> released = hasLeft(job, custodies);
+        return owed -> !archive.holds(owed.home()) && (isWhereVerified(owed) || !released.test(owed));
+    }
+
+    /** Whether no release can have moved its rows. */
+    private static boolean isWhereVerified(Obligation owed) {
+        return owed.home().vacated().isEmpty()
+                && owed.home().folder().equals(Locations.topFolder(owed.terms().archivePath()));
+    }
+
     /** Whether the job owes rows, and all of them have left its archive in that way. */
     public static boolean isVacated(Job job, Custody custody, List<Custody> custodies) {
         return !custody.open().isEmpty() && custody.open().stream().allMatch(hasLeft(job, custodies));

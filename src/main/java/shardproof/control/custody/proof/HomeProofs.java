@@ -59,13 +59,16 @@ public final class HomeProofs {
     private final List<Custody> custodies;
 
     private final Map<String, List<Provable>> shortened;
+    private final Map<String, Home> nextHomes;
 
     /**
      * Files that {@code without} names prove nothing.
      *
      * @param shortened see {@link UndoubtedHeirs#lineages}
+     * @param nextHomes by an obligation's id, the archive for which its job has left its home
      */
-    public HomeProofs(Session session, ProofTask.Without without, Map<String, List<Provable>> shortened) {
+    public HomeProofs(Session session, ProofTask.Without without, Map<String, List<Provable>> shortened, Map<String, Home> nextHomes) {
+        this.nextHomes = nextHomes;
         this.shortened = shortened;
         this.session = session;
         this.without = without;
@@ -84,7 +87,8 @@ public final class HomeProofs {
     }
 
     /**
-     * Finds which obligations are proved at their homes, by themselves or by an heir at its own.
+     * Finds which obligations are proved at their homes, by themselves or by an heir at its own. One whose job has left that home
+     * has to be proved in the job's present archive too, since the old copy may go, and no run has found the new one fit.
      *
      * @param relied those of which a deletion may destroy values. Each of their files is asked whether it will last.
      */
@@ -93,7 +97,8 @@ public final class HomeProofs {
         Map<String, String> fleeting = new TreeMap<>();
         return Futures.each(
                         Multimaps.index(owed, Obligation::job).asMap().values(),
-                        ofJob -> prove(ofJob, relied, proved, fleeting))
+                        ofJob -> prove(ofJob, relied, proved, fleeting)
+                                .thenCompose(done -> proveAtNextHome(ofJob, relied, proved, fleeting)))
                 .thenApply(done -> new AtHomes(proved, Maps.filterKeys(fleeting, id -> !proved.contains(id))));
     }
 
@@ -114,14 +119,41 @@ public final class HomeProofs {
         return Futures.inTurn(List.copyOf(byHome.keySet()), home -> {
             Map<Obligation, List<Provable>> open = new LinkedHashMap<>(Objects.requireNonNull(byHome.get(home)));
             open.keySet().removeIf(obligation -> proved.contains(obligation.id()));
-            return search(home, open, true)
-                    .thenCompose(found -> doubts(home, found, relied).thenAccept(doubts -> {
-                        fleeting.putAll(doubts);
-                        found.keySet().stream()
-                                .map(Obligation::id)
-                                .filter(id -> !doubts.containsKey(id))
-                                .forEach(proved::add);
-                    }));
+            return search(home, open, true).thenCompose(found -> sort(home, found, relied, proved, fleeting));
+        });
+    }
+
+    /** Takes back each proof at a home that the job has left, unless its present archive gives one too. */
+    private CompletableFuture<Void> proveAtNextHome(
+            Collection<Obligation> owed,
+            Predicate<Obligation> relied,
+            Set<String> proved,
+            Map<String, String> fleeting) {
+        List<Obligation> behind = owed.stream()
+                .filter(each -> nextHomes.containsKey(each.id()) && proved.contains(each.id()))
+                .toList();
+        if (behind.isEmpty()) {
+            return Futures.done();
+        }
+        behind.forEach(each -> proved.remove(each.id()));
+        Home next = Objects.requireNonNull(nextHomes.get(behind.getFirst().id()));
+        return search(next, Maps.toMap(behind, this::lineage), false)
+                .thenCompose(found -> sort(next, found, relied, proved, fleeting));
+    }
+
+    /** Adds what was found to {@code proved} if it will last, and otherwise to {@code fleeting}. */
+    private CompletableFuture<Void> sort(
+            Home home,
+            Map<Obligation, HomeExpiry.Held> found,
+            Predicate<Obligation> relied,
+            Set<String> proved,
+            Map<String, String> fleeting) {
+        return doubts(home, found, relied).thenAccept(doubts -> {
+            fleeting.putAll(doubts);
+            found.keySet().stream()
+                    .map(Obligation::id)
+                    .filter(id -> !doubts.containsKey(id))
+                    .forEach(proved::add);
         });
     }
 

@@ -88,7 +88,7 @@ final class HomeMoves {
 
     private CompletableFuture<List<Obligation>> leaving(
             Owing owing, Job.Source export, List<Page> pages, Predicate<Obligation> waived) {
-        Map<Obligation, List<Home>> open = Maps.transformValues(owing.open(), homes -> List.of(homes.getFirst()));
+        Map<Obligation, List<Home>> open = Maps.toMap(owing.open().keySet(), owing::ownHomes);
         String source = Locations.topFolder(requireNonNull(export.path()));
         LastCopyRule rule = LastCopyRule.of(session.job, export.settings());
         return Owing.overlapping(session, source, open.values()).thenCompose(overlapping -> {
@@ -98,9 +98,10 @@ final class HomeMoves {
                     home -> !Locations.overlap(source, home)
                             || pages.stream().anyMatch(page -> page.span().mayHoldFilesOf(home))));
             List<Owed> owed = open.keySet().stream()
-                    .filter(each -> folders.contains(each.home().folder()))
-                    .filter(each -> !pages.stream().allMatch(page -> each.home().skips(folderOf(page))))
-                    .map(each -> new Owed(each, List.of(each.home()), owing.lifetime(each)))
+                    .map(each -> new Owed(each, owing.ownHomes(each), owing.lifetime(each)))
+                    .filter(each -> each.homes().stream()
+                            .anyMatch(home -> folders.contains(home.folder())
+                                    && !pages.stream().allMatch(page -> home.skips(folderOf(page)))))
                     .filter(each -> rule.keepsLongEnough(each) || waived.test(each.obligation()))
                     .toList();
             return find(owing, rule, owed)
@@ -127,7 +128,7 @@ final class HomeMoves {
                 .toList();
         // An heir may still name a copy that its obligation has left, and no audit reads that one.
         Map<Obligation, List<Home>> homes = owing.open();
-        Set<String> own = unknown.stream().map(each -> each.home().folder()).collect(Collectors.toSet());
+        Set<String> own = unknown.stream().flatMap(each -> owing.ownHomes(each).stream()).map(Home::folder).collect(Collectors.toSet());
         Stream<String> left = unknown.stream()
                 .flatMap(each -> homes.getOrDefault(each, List.of()).stream())
                 .map(Home::folder)

@@ -213,9 +213,12 @@ final class LastCopyStep {
             return;
         }
         Refusal plain = question.rule().refusal(alike.each(named), fleeting.get(named.id()));
-        String doubt = owing.doubtOf(named)
+        String hint = owing.doubtOf(named)
                 .map(act -> ". Audit that job first: " + act.finding())
-                .orElse("");
+                .orElse(owing.ownHomes(named).stream()
+                        .skip(1)
+                        .map(next -> ". That job has moved to " + next.folder())
+                        .collect(Collectors.joining()));
         candidates.waiver.add(
                 question.shard(),
                 new Risk(
@@ -223,6 +226,6 @@ final class LastCopyStep {
                         named.job(),
                         Collections2.filter(unproved, question.concerns()::test),
                         question.rule().lostColumns(alike.first()),
-                        plain.withReason(plain.reason() + doubt)));
+                        plain.withReason(plain.reason() + hint)));
     }
 }

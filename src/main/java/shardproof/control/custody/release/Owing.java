@@ -25,6 +25,7 @@ import shardproof.control.runtime.TaskFailures;
 import shardproof.control.tasks.Session;
 import shardproof.job.Job;
 import shardproof.job.Locations;
+import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
 import shardproof.manifest.Node;
 import shardproof.manifest.Page;
@@ -33,6 +34,7 @@ import shardproof.rules.custody.DoubtfulAct;
 import shardproof.rules.custody.GoneRule;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Lifetime;
+import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Provable;
 import shardproof.task.ProbeTask;
@@ -44,11 +46,21 @@ import shardproof.workstore.EvidenceStore;
 public final class Owing {
     private final List<Custody> custodies;
     private final Map<String, Job> jobs = new HashMap<>();
+
+    /** By the id of each open obligation that {@link MoveRule#staysBehind}, the archive that its job names now. */
+    private final Map<String, Home> nextHomes = new HashMap<>();
+
     private final IdentityHashMap<Custody, List<DoubtfulAct>> doubts = new IdentityHashMap<>();
 
     public Owing(Ledger ledger) {
         custodies = ledger.custodies();
-        ledger.states().forEach(state -> jobs.put(state.job().name(), state.job()));
+        for (JobState state : ledger.states()) {
+            jobs.put(state.job().name(), state.job());
+            Home archive = state.home(null);
+            state.custody().open().stream()
+                    .filter(MoveRule.staysBehind(state.job(), archive, custodies))
+                    .forEach(owed -> nextHomes.put(owed.id(), archive));
+        }
     }
 
     /** Whatever their states. */
@@ -58,19 +70,24 @@ public final class Owing {
                 .toList();
     }
 
-    /** The open obligations, without blanks, each with its own home and those of its heirs. */
+    /** The open obligations, without blanks, each with its own home, those of its heirs, and any to which its job has moved since. */
     public Map<Obligation, List<Home>> open() {
         Map<Obligation, List<Home>> homes = new LinkedHashMap<>();
         for (Custody custody : custodies) {
             custody.open()
                     .forEach(owed -> homes.put(
                             owed,
-                            custody.lineage(owed).stream()
-                                    .map(Provable::home)
+                            Stream.concat(custody.lineage(owed).stream().map(Provable::home), ownHomes(owed).stream())
                                     .distinct()
                                     .toList()));
         }
         return homes;
+    }
+
+    /** Those that each have to keep the obligation's rows. */
+    List<Home> ownHomes(Obligation owed) {
+        Home next = nextHomes.get(owed.id());
+        return next == null ? List.of(owed.home()) : List.of(owed.home(), next);
     }
 
     Lifetime lifetime(Obligation owed) {
@@ -202,7 +219,7 @@ public final class Owing {
                                         .map(act -> act.of(each -> ids.contains(each.id())))
                                         .toList())
                                 .thenAccept(shortened::putAll))
-                .thenApply(done -> new HomeProofs(session, without, shortened));
+                .thenApply(done -> new HomeProofs(session, without, shortened, nextHomes));
     }
 
     /** The pages that may list a covered file in one of the folders. */

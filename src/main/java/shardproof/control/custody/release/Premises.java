@@ -18,6 +18,7 @@ import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
 import shardproof.rules.custody.AuditReport;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.Obligation;
 
@@ -117,6 +118,7 @@ final class Premises {
                 custody.acts(),
                 custody.erasures(),
                 custody.stored().outdated(),
+                owner == null ? kept.owed().home() : Home.of(owner.job(), null, null),
                 Lifetime.owed(kept.owed(), owner == null ? null : owner.job(), List.of(custody)));
     }
 

@@ -1,0 +1,139 @@
+package shardproof.control.custody.release;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.control.Site.verdicts;
+import static shardproof.reconcile.Verdict.MISMATCH;
+import static shardproof.reconcile.Verdict.REFUSED;
+import static shardproof.reconcile.Verdict.VERIFIED;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import shardproof.api.Reply;
+import shardproof.api.Request;
+import shardproof.common.Code;
+import shardproof.control.OnSite;
+import shardproof.control.Row;
+import shardproof.control.Site;
+
+/** After {@code verify --moved}, the old copy may go at any time, even if that run has not found the owed rows in the new one. */
+class AbandonedCopyTest extends OnSite {
+    private static final String MOVED = Site.JOB.replace("archive/", "moved/");
+    private static final String SOONER = ", keptUntil: 2091-01-01";
+
+    /** How the run at the new path ends for the only shard that owes rows. */
+    enum End {
+        BAD_SOURCE_FILE,
+        BAD_ARCHIVE_FILE,
+        LATE_ROW,
+        LOST_ROW,
+        NOT_ASKED
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theNewArchiveIsNotReleasedIntoOneThatExpiresSooner(End end) throws IOException {
+        move(end);
+
+        Site.assertRefused(release("second", "moved/", "cold/", SOONER), Code.RELEASED_ROWS_AT_RISK, "notes");
+    }
+
+    @Test
+    void theRowsFollowAMigrationOfTheNewArchive() throws IOException {
+        move(End.NOT_ASKED);
+
+        assertThat(release("second", "moved/", "cold/", "").code()).isNull();
+        site.delete("moved");
+        site.delete("archive");
+
+        assertThat(site.call(new Request.Status("notes", null, null, true))
+                        .shards()
+                        .getFirst()
+                        .obligations())
+                .isNotEmpty()
+                .allSatisfy(owed -> assertThat(owed.home()).contains("cold/"));
+        assertThat(releaseAnotherTable().code()).isNull();
+    }
+
+    @Test
+    void anotherTableIsReleasedWhileBothCopiesHaveTheRows() throws IOException {
+        move(End.NOT_ASKED);
+        assertThat(releaseAnotherTable().code()).isNull();
+
+        site.move("moved", "elsewhere");
+        Site.assertRefused(site.release(0, null), Code.RELEASED_ROWS_AT_RISK, "notes", "moved/");
+    }
+
+    @Test
+    void theOldCopyIsReleasedOnceTheRowsAreVerifiedInTheNewOne() throws IOException {
+        move(End.NOT_ASKED);
+        site.verify(0);
+
+        assertThat(release("second", "archive/", "cold/", SOONER).code()).isNull();
+    }
+
+    private void move(End end) throws IOException {
+        site.verify();
+        assertThat(site.release(0, null).code()).isNull();
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            site.write(moved(workspace), Row.all(workspace));
+        }
+        site.write("job.yaml", MOVED);
+        switch (end) {
+            case BAD_SOURCE_FILE -> site.write("source/shard=0/late.parquet", "cut off");
+            case BAD_ARCHIVE_FILE -> site.write("moved/workspace=0/late.parquet", "cut off");
+            case LATE_ROW -> site.write("source/shard=0/late.parquet", Row.range(0, 7, 7));
+            case LOST_ROW -> site.write(moved(0), Row.all(0).subList(0, 1));
+            case NOT_ASKED -> {}
+        }
+        if (end == End.NOT_ASKED) {
+            site.verify(1);
+        } else {
+            assertThat(verdicts(site.verify()).getFirst()).isIn(REFUSED, MISMATCH);
+        }
+        if (end == End.BAD_ARCHIVE_FILE) {
+            site.delete("moved/workspace=0/late.parquet");
+        }
+        site.write(moved(0), Row.all(0));
+    }
+
+    private static String moved(int workspace) {
+        return Site.archive(workspace).replace("archive/", "moved/");
+    }
+
+    private Reply.Outcome release(String job, String source, String archive, String settings) throws IOException {
+        site.write(
+                archive + "all",
+                IntStream.range(0, Site.WORKSPACES)
+                        .mapToObj(Row::all)
+                        .flatMap(List::stream)
+                        .toList());
+        assertThat(verdicts(site.verifyAs("""
+                name: %s
+                columns: {workspace: int, id: int, title: string, body: string}
+                key: [workspace, id]
+                shards: {count: 1, column: workspace, rule: modulo}
+                source: {path: %s}
+                archive: {path: %s%s}
+                """.formatted(job, source, archive, settings))))
+                .containsExactly(VERIFIED);
+        return site.release(0, null);
+    }
+
+    private Reply.Outcome releaseAnotherTable() throws IOException {
+        site.write("other/source/all", Row.all(9));
+        site.write("other/archive/all", Row.all(9));
+        site.verifyAs("""
+                name: other
+                columns: {workspace: int, id: int, title: string}
+                key: [workspace, id]
+                shards: {count: 1, column: workspace, rule: modulo}
+                source: {path: other/source/, uncompared: [body]}
+                archive: {path: other/archive/, uncompared: [body]}
+                """);
+        return site.release(0, null);
+    }
+}
