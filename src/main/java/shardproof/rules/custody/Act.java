@@ -15,7 +15,8 @@ import shardproof.certificate.BadEvidenceException;
  * @param verdicts for a waiver, the SHA-256 of each certificate's statement for which it holds
  * @param statement what the service signs
  * @param keptUntil for a retirement that ends no obligation, the day until which their rows are still owed
- * @param sparing for a withdrawal of erasures, whether it is known to have left all others in force; see {@link FormerWithdrawals}
+ * @param sparing for a withdrawal of erasures, whether it is known to have left all others in force. For an erasure, whether it is
+ *     known to have been held against {@link FormerWithdrawals}, which only a ledger with those records.
  */
 public record Act(
         String id,

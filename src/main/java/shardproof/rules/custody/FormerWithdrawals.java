@@ -72,6 +72,15 @@ public final class FormerWithdrawals {
         return of(custody).findAny().isPresent();
     }
 
+    /** The id of the first erasure that was held against such withdrawals, as all later ones were. It has to stay in the ledger. */
+    public static @Nullable String firstJudged(Custody custody) {
+        return custody.acts().stream()
+                .filter(act -> act.type() == Act.Type.ERASE && act.sparing())
+                .map(Act::id)
+                .findFirst()
+                .orElse(null);
+    }
+
     /** {@code releases} are the shard's, and {@code found} is the record whose rows its archive has, if there is one. */
     public Need needOf(int shard, @Nullable Provable found, List<Release> releases) {
         int accepted = lastPlaceIn(shard, act -> !DoubtfulAct.settledBy(act).isEmpty());
@@ -79,7 +88,7 @@ public final class FormerWithdrawals {
                 .filter(withdrawal -> placeOf(withdrawal.id()) > accepted)
                 .map(withdrawal -> acts.get(placeOf(withdrawal.id())))
                 .flatMap(withdrawal ->
-                        Stream.of(revived(withdrawal, shard, found), dropped(withdrawal, shard, releases)))
+                        Stream.of(revived(withdrawal, shard, found), builtUpon(withdrawal, shard, releases), dropped(withdrawal, shard, releases), unnoticed(withdrawal, shard, releases)))
                 .max(Comparator.naturalOrder())
                 .orElse(Need.NOTHING);
     }
@@ -111,6 +120,79 @@ public final class FormerWithdrawals {
         return Remainder.hasUnlistedRows(custody.lineage(custody.open(shard))) ? Need.ACCEPTANCE : Need.LISTS;
     }
 
+    /**
+     * An earlier version may have made a remainder or a top-up of such a successor, in an archive that had the erased rows again. No
+     * record tells that from a sound one.
+     */
+    private Need builtUpon(ActRecord withdrawal, int shard, List<Release> releases) {
+        List<Provable> records = custody.lineage(custody.open(shard));
+        if (records.stream().noneMatch(custody::isOutdated)) {
+            return Need.NOTHING;
+        }
+        if (!complete) {
+            return Need.ACCEPTANCE;
+        }
+        int place = placeOf(withdrawal.id());
+        String judged = firstJudged(custody);
+        boolean erasedSince = lastPlaceIn(
+                        shard, act -> isErasure(act) && (judged == null || placeOf(act.id()) < placeOf(judged)))
+                > place;
+        if (withdrawnIn(withdrawal, shard, releases).findAny().isEmpty()
+                || (!erasedSince && records.stream().noneMatch(record -> mayBeFormerTopUp(record, withdrawal)))) {
+            return Need.NOTHING;
+        }
+        return standingAmong(acts.subList(0, place))
+                .filter(act -> custody.erasure(act.id()) == null)
+                .filter(act -> mayHaveReached(act.id(), shard, releases, withdrawal))
+                .map(this::needFor)
+                .max(Comparator.naturalOrder())
+                .orElse(Need.NOTHING);
+    }
+
+    /** Since ledger format 12, a shard with unlisted rows takes a top-up only after an act has retired them. */
+    private boolean mayBeFormerTopUp(Provable record, ActRecord withdrawal) {
+        if (TopUpRule.partsOf(record) == null || custody.isOutdated(record)) {
+            return false;
+        }
+        ActRecord retirement = acts.subList(placeOf(withdrawal.id()), acts.size()).stream()
+                .filter(act -> act.act().equals("retire"))
+                .filter(act -> erasuresAmong(act.obligations(), custody).findAny().isPresent())
+                .findFirst()
+                .orElse(null);
+        if (!(record instanceof Obligation owed) || owed.certificate() == null) {
+            return retirement == null;
+        }
+        try {
+            Instant verified = Instant.parse(Certificate.parse(owed.certificate()).verifiedAt());
+            return !verified.isBefore(Instant.parse(withdrawal.at()))
+                    && (retirement == null || !verified.isAfter(Instant.parse(retirement.at())));
+        } catch (BadEvidenceException e) {
+            return true;
+        }
+    }
+
+    /** An erasure got no remainder, and its act named no obligation, if an open one had already removed all of its rows in the shard. */
+    private Need unnoticed(ActRecord withdrawal, int shard, List<Release> releases) {
+        boolean any = withdrawnIn(withdrawal, shard, releases)
+                .anyMatch(id -> placeOf(id) == UNKNOWN
+                        || standingAmong(acts.subList(placeOf(id), placeOf(withdrawal.id())))
+                                .anyMatch(act -> !erasuresByShard.get(shard).contains(act)));
+        return any ? Need.ACCEPTANCE : Need.NOTHING;
+    }
+
+    private Stream<String> withdrawnIn(ActRecord withdrawal, int shard, List<Release> releases) {
+        return erasuresAmong(withdrawal.obligations(), custody)
+                .filter(id -> mayHaveReached(id, shard, releases, withdrawal));
+    }
+
+    private Stream<ActRecord> standingAmong(List<ActRecord> some) {
+        return some.stream().filter(act -> isErasure(act) && !withdrawals.containsKey(act.id()));
+    }
+
+    private Need needFor(ActRecord erasure) {
+        return hasWholeList(erasure) ? Need.LISTS : Need.ACCEPTANCE;
+    }
+
     /** An erasure loses its only remainder if it was announced beside two others, and one of those goes. Its rows are owed once both have. */
     private Need dropped(ActRecord withdrawal, int shard, List<Release> releases) {
         int place = placeOf(withdrawal.id());
@@ -131,9 +213,9 @@ public final class FormerWithdrawals {
         }
         return !complete
                 ? Need.ACCEPTANCE
-                : acts.subList(Math.max(placeOf(first), placeOf(own.get(1))) + 1, place).stream()
-                        .filter(act -> isErasure(act) && !withdrawals.containsKey(act.id()) && reached.test(act.id()))
-                        .map(third -> hasWholeList(third) ? Need.LISTS : Need.ACCEPTANCE)
+                : standingAmong(acts.subList(Math.max(placeOf(first), placeOf(own.get(1))) + 1, place))
+                        .filter(act -> reached.test(act.id()))
+                        .map(this::needFor)
                         .max(Comparator.naturalOrder())
                         .orElse(Need.NOTHING);
     }

@@ -22,6 +22,7 @@ import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Amendments;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.DoubtfulAct;
+import shardproof.rules.custody.FormerWithdrawals;
 import shardproof.rules.custody.Obligation;
 import shardproof.workstore.EvidenceStore;
 
@@ -49,8 +50,9 @@ record ActShelf(Session session) {
                 .filter(owed -> !Amendments.of(owed).doubts().isEmpty())
                 .map(Obligation::id)
                 .collect(Collectors.toCollection(HashSet::new));
+        String firstJudged = FormerWithdrawals.firstJudged(custody);
         List<Act> closed = custody.acts().stream()
-                .filter(act -> !doubtful.contains(act.id()))
+                .filter(act -> !doubtful.contains(act.id()) && !act.id().equals(firstJudged))
                 .filter(act -> act.type() == Act.Type.ERASE
                         && session.ledger.custodies().stream().allMatch(any -> any.erasure(act.id()) == null))
                 .filter(act -> {

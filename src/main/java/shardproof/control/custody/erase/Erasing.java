@@ -48,6 +48,7 @@ import shardproof.rules.custody.Act;
 import shardproof.rules.custody.ActRule;
 import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.ErasureRule;
+import shardproof.rules.custody.FormerWithdrawals;
 import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.UnlistedRows;
 import shardproof.task.ErasedList;
@@ -335,7 +336,7 @@ public record Erasing(
         ErasedList list = total.list;
         var command = new ErasureCommand.Subtract(
                 total.fence,
-                act,
+                ledger.custodies().stream().anyMatch(FormerWithdrawals::areIn) ? act.asSparing() : act,
                 list == null
                         ? null
                         : Erasure.announced(

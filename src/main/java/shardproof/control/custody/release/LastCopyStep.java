@@ -213,12 +213,13 @@ final class LastCopyStep {
             return;
         }
         Refusal plain = question.rule().refusal(alike.each(named), fleeting.get(named.id()));
-        String hint = owing.doubtOf(named)
+        String doubt = owing.doubtOf(named)
                 .map(act -> ". Audit that job first: " + act.finding())
-                .orElse(owing.ownHomes(named).stream()
-                        .skip(1)
-                        .map(next -> ". That job has moved to " + next.folder())
-                        .collect(Collectors.joining()));
+                .orElse("");
+        String move = owing.ownHomes(named).stream()
+                .skip(1)
+                .map(next -> "the job " + named.job() + " has moved its archive to " + next.folder() + ", and ")
+                .collect(Collectors.joining());
         candidates.waiver.add(
                 question.shard(),
                 new Risk(
@@ -226,6 +227,6 @@ final class LastCopyStep {
                         named.job(),
                         Collections2.filter(unproved, question.concerns()::test),
                         question.rule().lostColumns(alike.first()),
-                        plain.withReason(plain.reason() + hint)));
+                        plain.withReason(move + plain.reason() + doubt)));
     }
 }

@@ -51,16 +51,21 @@ record FormerErasures(Path saved, Path scratch) {
     /** Two erasures are withdrawn, and the second had all rows of a third. */
     static void nested(MemorySite site) {
         String mistaken = site.erase(1);
-        var rows = new Selection(List.of("workspace"), List.of(List.of("2"), List.of("5")), null, List.of());
-        String wider = site.service
-                .call(new Request.Erase(site.job(), "both", rows, false, List.of(), false, Map.of()))
-                .act()
-                .id();
+        String wider = eraseTwoTenants(site);
         site.erase(2);
         site.delete("archive/2-");
         site.withdraw(mistaken);
         site.audit();
         site.withdraw(wider);
+    }
+
+    /** Announces the erasure of the tenants 2 and 5, and returns its id. */
+    static String eraseTwoTenants(MemorySite site) {
+        var rows = new Selection(List.of("workspace"), List.of(List.of("2"), List.of("5")), null, List.of());
+        return site.service
+                .call(new Request.Erase(site.job(), "both", rows, false, List.of(), false, Map.of()))
+                .act()
+                .id();
     }
 
     void tell(String name, boolean release, Consumer<MemorySite> story) throws IOException {

@@ -17,7 +17,25 @@ final class FormerWithdrawalStories {
         Path saved = Path.of(folders[0]);
         Path scratch = Path.of(folders[1]);
         var stories = new FormerErasures(saved, scratch);
+        stories.tell("built-upon", true, site -> {
+            FormerErasures.withdrawn(site);
+            buildUpon(site, true);
+        });
         if (folders.length == 2) {
+            stories.tell("topped-up", true, site -> {
+                FormerErasures.withdrawn(site);
+                bringBack(site);
+                site.putLate(1);
+                site.gate(true, null);
+                site.delete("source");
+            });
+            stories.tell("half-done", true, site -> {
+                String mistaken = FormerErasures.eraseTwoTenants(site);
+                site.delete("archive/2-");
+                site.erase(2);
+                site.audit();
+                site.withdraw(mistaken);
+            });
             stories.tell("nested-shelved", true, site -> {
                 FormerErasures.nested(site);
                 site.put("archive", 2);
@@ -43,12 +61,35 @@ final class FormerWithdrawalStories {
             mistaken.forEach(site::withdraw);
             site.audit();
         });
+        for (boolean closed : List.of(true, false)) {
+            String story = closed ? "built-upon-upgraded" : "begun-upon-upgraded";
+            try (var site = new MemorySite(scratch.resolve(story), Path.of(folders[2], "withdrawn"))) {
+                buildUpon(site, closed);
+                site.save(saved.resolve(story));
+            }
+        }
         for (String story : List.of("withdrawn", "nested")) {
             try (var site = new MemorySite(scratch.resolve(story + "-upgraded"), Path.of(folders[2], story))) {
                 site.audit();
                 site.save(saved.resolve(story + "-upgraded"));
             }
         }
+    }
+
+    /** Erases another tenant from an archive to which the erased one has returned. */
+    private static void buildUpon(MemorySite site, boolean closed) {
+        bringBack(site);
+        site.erase(5);
+        site.delete("archive/5-");
+        if (closed) {
+            site.audit();
+        }
+    }
+
+    private static void bringBack(MemorySite site) {
+        site.audit();
+        site.put("archive", 2);
+        site.audit();
     }
 
     /** These tenants have no rows. */

@@ -97,6 +97,60 @@ class FormerWithdrawalsTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "0.8.0/topped-up, false",
+        "0.8.0/topped-up, true",
+        "0.8.0/built-upon, false",
+        "first-of-format-12/built-upon-upgraded, true",
+        "second-of-format-12/built-upon-upgraded, false",
+        "second-of-format-12/begun-upon-upgraded, false"
+    })
+    void whatAnEarlierBuildHasBuiltOnSuchARemainderNeedsAnAcceptance(String story, boolean bundled) throws IOException {
+        open(story, bundled);
+        asksForAnAcceptance();
+
+        site.delete("archive/2-");
+        site.accept();
+
+        passesOnlyWithoutTheErasedTenant();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"first-of-format-12/built-upon, false", "second-of-format-12/built-upon, true"})
+    void aListShowsTheRowsOnWhichItHasBuilt(String story, boolean bundled) throws IOException {
+        open(story, bundled);
+        assertThat(Site.verdicts(site.audit())).doesNotContain(VERIFIED);
+
+        site.delete("archive/2-");
+
+        passesOnlyWithoutTheErasedTenant();
+    }
+
+    @Test
+    void todaysErasuresNeedNoAcceptanceOnceTheyAreShelved() throws IOException {
+        open("second-of-format-12/withdrawn-upgraded", false);
+        site.erase(5);
+        site.delete("archive/5-");
+        site.audit();
+
+        IntStream.range(100, 133).forEach(site::erase);
+
+        passesOnlyWithoutTheErasedTenant();
+    }
+
+    @Test
+    void theRowsOfAnErasureThatAWithdrawnOneHadRemovedNeedAnAcceptance() throws IOException {
+        open("0.8.0/half-done", false);
+        site.put("archive", 2);
+        asksForAnAcceptance();
+
+        site.delete("archive/2-");
+        site.accept();
+
+        passesOnlyWithoutTheErasedTenant();
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"0.8.0/in-turn-shelved", "second-of-format-12/apart"})
     void theActsOrAListCanShowThatNoneWasDropped(String story) throws IOException {
         open(story, false);
