@@ -1,13 +1,23 @@
-# The gate counted a copy that the job had left
+# The gate counted an abandoned copy after any run that had not found the rows
 
-**Found by** the random operator (a model wrote its oracle).
+**Found by** reading, as the remains of [another fix](home-stays-behind-refused-verify.md).
 
-**How it showed.** A checked shard was topped up twice, and its archive was moved. The gate then released the new archive into one that expires sooner, because the old copy was still there.
+**How it showed.** A released shard's archive was copied to a new folder, and `verify --moved` ran. That run refused the shard for a bad file on either side, or found a row missing, or was only asked for other shards.
+Another job then released the new archive into one that expires sooner. The manual does not say to keep the old copy, so an operator who followed it could lose the rows.
+A sound migration of the new archive also left the home at the old copy, where later gates went on proving the rows.
 
-**Cause.** An earlier verdict kept the folder in which it was made, and proved the obligation there.
+**Cause.** A home follows its archive only once a run has found the rows there, and gates looked only at homes.
 
-**Fix.** The gate looks for each heir at the home of its obligation.
+| Option | Why it lost or won |
+|---|---|
+| Let the home follow after every refusal | The refusal may say that the new archive is the source itself, and a shard that no run was asked for would stay behind. |
+| Move the homes when the job is edited | A mistyped path would become the only place at which a gate looks, and an old ledger entry would get a new effect. |
+| Refuse only a source that overlaps the job's present archive | It misses a copy of that archive that was moved again, or lies behind a gateway. |
+| **Prove the rows in both archives until a run has found them in the new one** | Chosen. It stores nothing, and only adds a condition. |
 
-**Cost.** None.
+**Fix.** `MoveRule.staysBehind` finds such obligations, and `Owing` gives each the job's present archive as a further home. Every proof apart from a source then needs both, as does the advice that a row may be removed.
+A migration of either archive moves the home. An obligation that a release has moved into another job's archive needs no second proof.
 
-**Test.** "The gate counts an abandoned copy that an earlier verdict has read", among the cases of `RandomOperatorMovesTest.whatTheHuntFoundStaysFixed`.
+**Cost.** Until a run has found the rows, each gate that relies on them reads the new archive. If that lacks them, or its path is mistyped, the gate refuses and names it.
+
+**Test.** `AbandonedCopyTest`. Four of its five ends of a run passed wrongly before.

@@ -9,6 +9,6 @@ Another job then released the new archive into one that expires sooner, although
 
 **Fix.** A home also follows if the shard is refused as `released-rows-differ` or `unaccounted`, and its rows are proved at the new place. It follows new names and units too, which had refused a second migration at seed 720379.
 
-**Left.** After any other refusal the home stays, since the new files may be the source's own. The gate then proves the rows in the old copy, for as long as that exists.
+**Left.** After any other refusal the home stays, since the new files may be the source's own. The gate [now proves the rows in both copies](gate-counts-abandoned-copy.md).
 
 **Test.** `RandomOperatorMovesTest.whatTheHuntFoundStaysFixed`.

@@ -25,6 +25,6 @@ Two more ways to the same pass are closed by this, both by reading: a withdrawal
 
 **Cost.** A job with such a withdrawal reads its shelved acts at each search. The acts do not say whether the erasures shared rows, and a check does not record its time, so some shards need an acceptance without cause.
 
-**Left.** Suppose that the rows had returned under the earlier build, which then closed a further erasure on that archive. Its remainder has those rows, and counts as sound. The records of 0.8.0 cannot show that. A list of the two later builds could, but no release is such a build.
+**Left.** If the rows had returned under the earlier build, its further records counted as sound. [They are now doubted too](built-on-revived-remainder.md).
 
 **Test.** `FormerWithdrawalsTest`, on what the three builds wrote. Eleven of its cases passed wrongly before. With no withdrawal recorded as `sparing`, the random operator also passed 26 sequences that have many withdrawals.

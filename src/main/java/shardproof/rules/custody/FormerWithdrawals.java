@@ -171,7 +171,10 @@ public final class FormerWithdrawals {
         }
     }
 
-    /** An erasure got no remainder, and its act named no obligation, if an open one had already removed all of its rows in the shard. */
+    /**
+     * The first builds of ledger format 12 closed an erasure without a remainder if an open one had already removed all of its rows in
+     * the shard. Its act names no obligation there, and is like one of 0.8.0.
+     */
     private Need unnoticed(ActRecord withdrawal, int shard, List<Release> releases) {
         boolean any = withdrawnIn(withdrawal, shard, releases)
                 .anyMatch(id -> placeOf(id) == UNKNOWN

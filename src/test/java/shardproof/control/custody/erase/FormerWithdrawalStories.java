@@ -29,13 +29,6 @@ final class FormerWithdrawalStories {
                 site.gate(true, null);
                 site.delete("source");
             });
-            stories.tell("half-done", true, site -> {
-                String mistaken = FormerErasures.eraseTwoTenants(site);
-                site.delete("archive/2-");
-                site.erase(2);
-                site.audit();
-                site.withdraw(mistaken);
-            });
             stories.tell("nested-shelved", true, site -> {
                 FormerErasures.nested(site);
                 site.put("archive", 2);
@@ -52,6 +45,13 @@ final class FormerWithdrawalStories {
             });
             return;
         }
+            stories.tell("half-done", true, site -> {
+                String mistaken = FormerErasures.eraseTwoTenants(site);
+                site.delete("archive/2-");
+                site.erase(2);
+                site.audit();
+                site.withdraw(mistaken);
+            });
         stories.tell("withdrawn", true, FormerErasures::withdrawn);
         stories.tell("nested", true, FormerErasures::nested);
         stories.tell("apart", true, site -> {

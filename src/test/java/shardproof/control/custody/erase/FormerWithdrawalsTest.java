@@ -140,7 +140,7 @@ class FormerWithdrawalsTest {
 
     @Test
     void theRowsOfAnErasureThatAWithdrawnOneHadRemovedNeedAnAcceptance() throws IOException {
-        open("0.8.0/half-done", false);
+        open("second-of-format-12/half-done", false);
         site.put("archive", 2);
         asksForAnAcceptance();
 
