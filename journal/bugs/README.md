@@ -251,6 +251,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A failed audit called released late rows surplus](audit-calls-released-top-up-surplus.md)
 - [An audit forgot a certified shard that had left the job](audit-forgets-dropped-shard.md)
 - [An audit recorded a pass after a withdrawal](audit-record-misses-withdrawal.md)
+- [Erased rows passed once an earlier build had built on them](built-on-revived-remainder.md)
 - [A bundle knows nothing of a wave that was only checked](bundle-audit-passes-checked-wave.md)
 - [A bundle's audit read an abandoned copy](bundle-audit-reads-abandoned-copy.md)
 - [A bundle of a ledger that 0.7.0 had mixed up passed lost rows](bundle-of-mixed-ledger-passes.md)
@@ -420,6 +421,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A source that could not be read again confirmed its release](failed-reread-confirms-old-release.md)
 - [A faithful migration was refused for a unit that a home once had](faithful-migration-refused-for-units.md)
 - [A command that waited for a listing of a forgotten job never ended](forgotten-job-strands-a-listing.md)
+- [The gate counted an abandoned copy after any run that had not found the rows](gate-counts-abandoned-copy.md)
 - [On Amazon, the gate ignored the date that a file announced](gate-ignores-announced-expiry.md)
 - [A gate under way missed the withdrawal of an erasure](gate-misses-withdrawal.md)
 - [A gate passed after another table's archive was reported absent](gate-outlives-absent-archive.md)
@@ -536,7 +538,6 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [An erasure without its values closed over a checked late row](checked-late-row-outlives-erasure.md)
 - [Rows with a dropped column were not found after a rewrite](dropped-column-in-other-units.md)
 - [An export with an accepted late row brought erased rows back](former-remainder-readmits-erased-rows.md)
-- [The gate counted a copy that the job had left](gate-counts-abandoned-copy.md)
 - [The gate counted an abandoned copy while erased rows were back](home-stays-behind-refused-verify.md) (**left open**)
 - [Owed rows were sought at an old path, or under old names](home-stays-behind-rewrite.md)
 - [Owed rows did not follow a move while their source differed](home-stays-while-sides-differ.md)

@@ -87,8 +87,11 @@ public final class FormerWithdrawals {
         return of(custody)
                 .filter(withdrawal -> placeOf(withdrawal.id()) > accepted)
                 .map(withdrawal -> acts.get(placeOf(withdrawal.id())))
-                .flatMap(withdrawal ->
-                        Stream.of(revived(withdrawal, shard, found), builtUpon(withdrawal, shard, releases), dropped(withdrawal, shard, releases), unnoticed(withdrawal, shard, releases)))
+                .flatMap(withdrawal -> Stream.of(
+                        revived(withdrawal, shard, found),
+                        builtUpon(withdrawal, shard, releases),
+                        dropped(withdrawal, shard, releases),
+                        unnoticed(withdrawal, shard, releases)))
                 .max(Comparator.naturalOrder())
                 .orElse(Need.NOTHING);
     }
@@ -134,9 +137,9 @@ public final class FormerWithdrawals {
         }
         int place = placeOf(withdrawal.id());
         String judged = firstJudged(custody);
-        boolean erasedSince = lastPlaceIn(
-                        shard, act -> isErasure(act) && (judged == null || placeOf(act.id()) < placeOf(judged)))
-                > place;
+        boolean erasedSince =
+                lastPlaceIn(shard, act -> isErasure(act) && (judged == null || placeOf(act.id()) < placeOf(judged)))
+                        > place;
         if (withdrawnIn(withdrawal, shard, releases).findAny().isEmpty()
                 || (!erasedSince && records.stream().noneMatch(record -> mayBeFormerTopUp(record, withdrawal)))) {
             return Need.NOTHING;
@@ -156,14 +159,16 @@ public final class FormerWithdrawals {
         }
         ActRecord retirement = acts.subList(placeOf(withdrawal.id()), acts.size()).stream()
                 .filter(act -> act.act().equals("retire"))
-                .filter(act -> erasuresAmong(act.obligations(), custody).findAny().isPresent())
+                .filter(act ->
+                        erasuresAmong(act.obligations(), custody).findAny().isPresent())
                 .findFirst()
                 .orElse(null);
         if (!(record instanceof Obligation owed) || owed.certificate() == null) {
             return retirement == null;
         }
         try {
-            Instant verified = Instant.parse(Certificate.parse(owed.certificate()).verifiedAt());
+            Instant verified =
+                    Instant.parse(Certificate.parse(owed.certificate()).verifiedAt());
             return !verified.isBefore(Instant.parse(withdrawal.at()))
                     && (retirement == null || !verified.isAfter(Instant.parse(retirement.at())));
         } catch (BadEvidenceException e) {

@@ -67,7 +67,11 @@ public final class HomeProofs {
      * @param shortened see {@link UndoubtedHeirs#lineages}
      * @param nextHomes by an obligation's id, the archive for which its job has left its home
      */
-    public HomeProofs(Session session, ProofTask.Without without, Map<String, List<Provable>> shortened, Map<String, Home> nextHomes) {
+    public HomeProofs(
+            Session session,
+            ProofTask.Without without,
+            Map<String, List<Provable>> shortened,
+            Map<String, Home> nextHomes) {
         this.nextHomes = nextHomes;
         this.shortened = shortened;
         this.session = session;

@@ -128,7 +128,10 @@ final class HomeMoves {
                 .toList();
         // An heir may still name a copy that its obligation has left, and no audit reads that one.
         Map<Obligation, List<Home>> homes = owing.open();
-        Set<String> own = unknown.stream().flatMap(each -> owing.ownHomes(each).stream()).map(Home::folder).collect(Collectors.toSet());
+        Set<String> own = unknown.stream()
+                .flatMap(each -> owing.ownHomes(each).stream())
+                .map(Home::folder)
+                .collect(Collectors.toSet());
         Stream<String> left = unknown.stream()
                 .flatMap(each -> homes.getOrDefault(each, List.of()).stream())
                 .map(Home::folder)

@@ -45,13 +45,13 @@ final class FormerWithdrawalStories {
             });
             return;
         }
-            stories.tell("half-done", true, site -> {
-                String mistaken = FormerErasures.eraseTwoTenants(site);
-                site.delete("archive/2-");
-                site.erase(2);
-                site.audit();
-                site.withdraw(mistaken);
-            });
+        stories.tell("half-done", true, site -> {
+            String mistaken = FormerErasures.eraseTwoTenants(site);
+            site.delete("archive/2-");
+            site.erase(2);
+            site.audit();
+            site.withdraw(mistaken);
+        });
         stories.tell("withdrawn", true, FormerErasures::withdrawn);
         stories.tell("nested", true, FormerErasures::nested);
         stories.tell("apart", true, site -> {
