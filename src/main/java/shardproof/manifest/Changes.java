@@ -37,6 +37,7 @@ public final class Changes {
     private final List<String> removals = new ArrayList<>();
     private final List<String> overwrites = new ArrayList<>();
     private long compared;
+    private boolean anyChanged;
 
     /** Looks only at entries that {@code matters} accepts. */
     public Changes(List<Part> before, List<Part> now, Predicate<FileEntry> matters) {
@@ -51,8 +52,14 @@ public final class Changes {
             compared += matters.test(ours) ? 1 : 0;
             if (theirs == null ? matters.test(ours) : differ(ours, theirs)) {
                 note(arrivals, ours, theirs == null ? "added" : "changed");
+                anyChanged |= theirs != null;
             }
         });
+    }
+
+    /** Whether {@link #findArrivals} has found every arrival, and each under a new path, so that nothing is overwritten. */
+    public boolean onlyAdded() {
+        return !anyChanged && arrivals.size() < MAX_NAMES;
     }
 
     /** Finds files that are gone, and files whose rows have given way to other content, until {@code enough}. */

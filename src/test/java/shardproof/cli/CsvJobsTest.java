@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.common.Json;
+import shardproof.common.KnownBug;
 import shardproof.format.csv.CsvFiles;
 import tools.jackson.databind.JsonNode;
 
@@ -321,6 +322,17 @@ class CsvJobsTest {
             """)
     void anErasureAsksAboutAJobThatHasAnotherColumnUnderAFoldersName(
             String inFolder, String inField, String setting, int exitCode) throws IOException {
+        Path other = releaseTwoJobs(inFolder, inField, setting);
+
+        site.run("erase", site.job(), "--match", root.resolve("left.csv"), "--reason", "asked")
+                .expect(exitCode);
+
+        Files.delete(root.resolve("all/4/a.csv"));
+        site.run("audit", other).expect(1);
+    }
+
+    /** Returns the second job's file. {@code left.csv} selects the folder 3. */
+    private Path releaseTwoJobs(String inFolder, String inField, String setting) throws IOException {
         boolean bare = setting.startsWith("csv");
         write("all/3/a.csv", (bare ? "" : "id,b\n") + "1,9\n");
         write("all/4/a.csv", (bare ? "" : "id,b\n") + "2,3\n");
@@ -338,12 +350,19 @@ class CsvJobsTest {
         site.run("verify", site.job(), "--release", "--shards", 0).expect(0);
         site.run("verify", other, "--release", "--shards", 0).expect(0);
         write("left.csv", "a\n3\n");
+        return other;
+    }
 
-        site.run("erase", site.job(), "--match", root.resolve("left.csv"), "--reason", "asked")
-                .expect(exitCode);
+    @Test
+    @KnownBug("an erasure by a folder's value is refused if another job has another name for it")
+    void anErasureServesAJobThatHasAnotherNameForAFolder() throws IOException {
+        Path other = releaseTwoJobs("c", "b", "csv: {header: false}");
 
-        Files.delete(root.resolve("all/4/a.csv"));
-        site.run("audit", other).expect(1);
+        Result erased = site.run("erase", site.job(), "--match", root.resolve("left.csv"), "--reason", "asked");
+
+        erased.expect(0);
+        Files.delete(root.resolve("all/3/a.csv"));
+        site.run("audit", other).expect(0);
     }
 
     @Test

@@ -61,7 +61,7 @@ public final class ReleasedShard {
     public record StandIn(Decision.Source source, @Nullable Refusal objection) {}
 
     /** What became of the released files, if some are gone or overwritten. */
-    private record Losses(boolean filesGone, String words) {}
+    private record Losses(boolean filesGone, boolean overwritten, String words) {}
 
     private ReleasedShard(Session session, ListingSnapshot listing, int shard, Decision.Basis basis) {
         this.session = session;
@@ -173,13 +173,14 @@ public final class ReleasedShard {
         return losses(source)
                 .thenApply(losses -> Optional.ofNullable(losses)
                         .or(() -> Optional.ofNullable(released.topUp())
-                                .map(_ -> new Losses(true, "its last release was a top-up")))
+                                .map(_ -> new Losses(true, false, "its last release was a top-up")))
                         .map(lost -> new RemainingSource(
                                 shard,
                                 released.shardRows().count(),
                                 owedRows(),
                                 source.sum(ScanResult.Scanned::rows),
                                 lost.filesGone(),
+ lost.overwritten() || asked.readsDatabase(),
                                 asked.readsDatabase() ? TABLE_DIFFERS : lost.words(),
                                 AdviceRule.restoreTheSource(asked))));
     }
@@ -212,25 +213,24 @@ public final class ReleasedShard {
                             ? fingerprints.match(others).thenApply(this::losses)
                             : CompletableFuture.completedFuture(
                                     new Losses(
-                                            true,
-                                            "the released manifest is lost, so its files may be gone and new ones cannot be named"));
+                                            true, true, "the released manifest is lost, so its files may be gone and new ones cannot be named"));
                 });
     }
 
     private static @Nullable Losses losses(ManifestResult.Differences found) {
         boolean gone = !found.removals().isEmpty();
-        return found.anyLoss() ? losses(gone, gone ? "are gone" : "were overwritten", found.arrivals()) : null;
+        return found.anyLoss() ? losses(gone, !found.overwrites().isEmpty(), gone ? "are gone" : "were overwritten", found.arrivals()) : null;
     }
 
     /** No fingerprint is trusted here: the listings' digests show whether the released files are all that is left over. */
     private @Nullable Losses losses(CustodyResult.Matched found) {
         return released.files().plus(found.strangers()).equals(listing.digest(shard))
                 ? null
-                : losses(true, "are gone or were overwritten", found.arrivals());
+                : losses(true, true, "are gone or were overwritten", found.arrivals());
     }
 
-    private static Losses losses(boolean filesGone, String fate, List<String> arrivals) {
-        return new Losses(filesGone, "released files " + fate + ", and since then: " + String.join("; ", arrivals));
+    private static Losses losses(boolean filesGone, boolean overwritten, String fate, List<String> arrivals) {
+        return new Losses(filesGone, overwritten, "released files " + fate + ", and since then: " + String.join("; ", arrivals));
     }
 
     /** How the job asks about something else than what was released. What it leaves unsaid is no difference. */

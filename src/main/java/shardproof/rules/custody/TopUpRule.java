@@ -13,6 +13,7 @@ import shardproof.reconcile.Digest;
 import shardproof.reconcile.Offender;
 import shardproof.rules.Decision;
 import shardproof.rules.Release;
+import shardproof.rules.RemainingSource;
 import shardproof.rules.ShardState;
 import shardproof.rules.Terms;
 import shardproof.rules.TopUp;
@@ -44,9 +45,13 @@ public record TopUpRule(Custody custody, Terms terms, String hashKey) {
         return whole && passedOver.count() == released.count() && !passedOver.equals(released);
     }
 
-    /** Whether there is anything to top up. New files of another range count too, since a released source may share its folder. */
-    public static boolean hasNews(ShardState state, Decision.Source source, Digest later) {
-        return later.count() > 0 || (state.release() != null && !state.sourceIsReleased() && source.outsideRows() > 0);
+    /**
+     * Whether there is anything to top up. New files of another range count too, since a released source may share its folder. So does
+     * an export without rows, unless it has taken the place of a released file, as one that has failed would.
+     */
+    public static boolean hasNews(ShardState state, Decision.Source source, Digest later, @Nullable RemainingSource remaining) {
+        boolean onlyNewFiles = remaining != null && !remaining.overwritten();
+        return later.count() > 0 || (state.release() != null && !state.sourceIsReleased() && (source.outsideRows() > 0 || onlyNewFiles));
     }
 
     /** The shard's open obligations and successor digests whose rows, with the later ones, are the archive's. */

@@ -129,6 +129,59 @@ class TopUpTest extends OnSite {
         assertThat(site.deletable(1)).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"1", "12"})
+    void anExportWithoutRowsIsATopUpDayAfterDay(int files) throws Exception {
+        site.verifyAndRelease();
+        site.delete(source(1));
+        for (int file = 0; file < files; file++) {
+            site.write(LATE + file, List.of());
+        }
+        assertTopUp(0, 6);
+        site.verifyAndRelease();
+
+        site.write(LATE + "r", List.of());
+        assertTopUp(0, 6);
+        site.verifyAndRelease();
+        site.delete("source/shard=1");
+
+        addLate("s", 4, 4);
+        assertTopUp(1, 6);
+        site.verifyAndRelease();
+        assertAudits("1 VERIFIED");
+        site.delete(archive(4));
+        assertAudits("1 released-rows-differ");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2", "4"})
+    void anExportWithoutRowsPassesNoLostOrLateRow(int lastId) throws Exception {
+        releaseAndDelete();
+        site.write(LATE, List.of());
+        compact(lastId);
+
+        assertRefused();
+    }
+
+    /** The emptied file lies in a later page than the removed one, and behind more new files than are named. */
+    @ParameterizedTest
+    @CsvSource({"0", "12"})
+    void anEmptiedReleasedFileIsNoExportWithoutRows(int newFiles) throws Exception {
+        site.verify();
+        String last = "source/shard=1/z";
+        site.write(last, Row.range(1, 4, 4));
+        site.write(last + "z", List.of());
+        compact(4);
+        site.verifyAndRelease();
+        site.delete(source(1));
+        site.write(last, List.of());
+        for (int file = 0; file < newFiles; file++) {
+            site.write(LATE + file, List.of());
+        }
+
+        assertRefused();
+    }
+
     /** What is wrong beside two later rows. */
     enum Fault {
         LATER_ROW_MISSING,
