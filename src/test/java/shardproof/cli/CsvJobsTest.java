@@ -331,6 +331,26 @@ class CsvJobsTest {
         site.run("audit", other).expect(1);
     }
 
+    @Test
+    void jobsWithDifferentColumnsUnderOneNameEraseOneByOne() throws IOException {
+        Path other = releaseTwoJobs("b", "a", "csv: {header: false}");
+        write("theirs.csv", "b\n3\n");
+
+        erase(site.job(), "j,k", "left.csv").expect(2);
+        erase(site.job(), "j", "left.csv").expect(0);
+        erase(other, "k", "theirs.csv").expect(0);
+
+        Files.move(root.resolve("all/4"), root.resolve("lost"));
+        site.run("audit", other).expect(1);
+        Files.move(root.resolve("lost"), root.resolve("all/4"));
+        Files.delete(root.resolve("all/3/a.csv"));
+        site.run("audit", "--all").expect(0);
+    }
+
+    private Result erase(Path job, String jobs, String match) {
+        return site.run("erase", job, "--jobs", jobs, "--match", root.resolve(match), "--reason", "asked");
+    }
+
     /** Returns the second job's file. {@code left.csv} selects the folder 3. */
     private Path releaseTwoJobs(String inFolder, String inField, String setting) throws IOException {
         boolean bare = setting.startsWith("csv");

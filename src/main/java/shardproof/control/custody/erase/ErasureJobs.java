@@ -53,6 +53,7 @@ record ErasureJobs(List<JobState> all, List<String> similar, Selector selector) 
                         namesOf(others.stream()
                                 .filter(other -> !homeOf(own).isApartFrom(homeOf(other)))
                                 .toList()));
+        requirePlacedAlike(selector, named);
         List<JobState> all = new ArrayList<>(named);
         List<JobState> similar = new ArrayList<>();
         for (JobState other : others) {
@@ -103,6 +104,19 @@ record ErasureJobs(List<JobState> all, List<String> similar, Selector selector) 
     /** Whether the announcing job can select the rows of another, should that one be unable to read them. */
     boolean firstReadsFor(JobState other) {
         return homeOf(all.getFirst()).covers(homeOf(other)) && readAlike(selector, all.getFirst(), other);
+    }
+
+    /** Naming a job vouches for its files. It cannot make one selection mean the same rows to jobs that read those differently. */
+    private static void requirePlacedAlike(Selector selector, List<JobState> named) {
+        for (JobState one : named) {
+            for (JobState other : named) {
+                if (!homeOf(one).isApartFrom(homeOf(other)) && !selector.isPlacedAlike(one.job(), other.job())) {
+                    throw new BadInputException("the jobs " + one.job().name() + " and " + other.job().name()
+                            + " may share files, but take a selected column from different places, so they would select different rows."
+                            + " Run erase for each of them, with its own names for the columns, and only itself in --jobs");
+                }
+            }
+        }
     }
 
     private static boolean readAlike(Selector selector, JobState one, JobState other) {
