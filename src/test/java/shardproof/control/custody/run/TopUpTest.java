@@ -163,7 +163,7 @@ class TopUpTest extends OnSite {
         assertRefused();
     }
 
-    /** The emptied file lies in a later page than the removed one, and behind more new files than are named. */
+    /** The emptied file comes after a removed one, and after more new files than are named. */
     @ParameterizedTest
     @CsvSource({"0", "12"})
     void anEmptiedReleasedFileIsNoExportWithoutRows(int newFiles) throws Exception {
