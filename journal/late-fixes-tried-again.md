@@ -12,9 +12,22 @@ Each trial ran once, on four cores of a busy machine.
 | [A gate that gives up](bugs/given-up-gates-keep-threads.md) | Four gates and six erasures were killed while no worker ran. | The gates' 8 threads went. The erasures' 7 became 2, with [a further fix](bugs/given-up-erasures-keep-threads.md). Reading found that [a forgotten job kept some too](bugs/forgotten-job-strands-a-listing.md). |
 | [Electing a leaving node](bugs/leaver-with-best-log-silences-cluster.md) | During the removal of one of four nodes, two others were paused and the leader was killed. | The change was undone and then done, 4 s after its start, and an audit passed. The trial does not show that the leaving node held the entry alone. |
 
-## Refusals that remain
+## Two refusals of sound cases
 
 Neither loses a row, and neither came from these fixes.
 
-- An export without rows, in a file of its own, is no top-up. A shard that has no late rows is refused until that file is moved away, as its reason says. 0.8.0 does the same.
+- An export without rows, in a file of its own, was no top-up. A shard that had no late rows was refused until that file was moved away, as in 0.8.0. [That is mended](bugs/empty-export-is-no-top-up.md).
 - If two jobs with headerless CSV give a folder's value different names, an erasure by that value can be refused as `released-rows-differ`, since the other job cannot find the column.
+  That is a known issue. An erasure of the same rows by their key passes.
+
+## Trying the fixes of this trial
+
+Yet another tester (a model) read the fixes above, and the one for migrations. Each trial ran once, on tiny CSV files.
+
+| Subject | Trial | Outcome |
+|---|---|---|
+| [Lists in a migration](bugs/migration-takes-other-tables-list.md) | One erasure named two tables. One then got a late row with a key that only the other had listed, and was migrated. | The counts were right. Audits failed without that row, and passed once the erasure was carried out. |
+| [A folder's value](bugs/erasure-takes-a-field-for-a-folder.md) | Both answers to `jobs-needed` were tried. | With both jobs named, [an audit still passed a loss](bugs/named-jobs-select-different-rows.md). |
+| [Misplaced tenants](bugs/advice-names-one-misplaced-value.md) | Two tenants lay in two wrong folders. | The advice covered both. |
+| [Erasures that are given up](bugs/given-up-erasures-keep-threads.md) | The only worker was paused, three erasures were killed, and a fourth waited among them. | Only the fourth was recorded, and the next run was not held up. Threads were not counted. |
+| [A forgotten job's command](bugs/forgotten-job-strands-a-listing.md) | It was only read, and its test was run. | No fault was found. |

@@ -93,6 +93,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A file without a key made evidence look forged](missing-key-looks-like-forgery.md)
 - [A mistyped `release` left the earlier list and script in place](mistyped-release-keeps-old-list.md) (**left open**)
 - [A URL in the wrong place was repeated with its password](mistyped-url-shows-password.md)
+- [Two named jobs still selected different rows by a folder's name](named-jobs-select-different-rows.md)
 - [The text `Null` in a folder's name passed, though DuckDB reads it as NULL](null-folder-misleads-duckdb.md)
 - [A key's source files crowded out its archive files](offender-files-crowded-out.md)
 - [`offenders | head` worked on](offenders-works-on-without-a-reader.md)
@@ -493,6 +494,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 
 ## `control.custody.run`
 
+- [An export without rows was refused after a release](empty-export-is-no-top-up.md) (**left open**)
 - [After an erasure, other tables of the same columns get no list of `extra` keys](erasure-refuses-other-archives.md)
 - [Released keys were `extra` in a rewritten copy of the archive](k5-rewritten-copy-lists-released-keys.md) (**left open**)
 - [A wipe of the work store in mid-deletion stopped the rest from being printed](known-k16-wipe-mid-deletion.md) (**left open**)

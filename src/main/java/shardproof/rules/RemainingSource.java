@@ -15,14 +15,22 @@ import shardproof.rules.custody.AdviceRule;
  * @param losses what became of the released files, in words
  */
 public record RemainingSource(
-        int shard, long releasedRows, long owedRows, long rows, boolean filesGone, boolean overwritten, String losses, String advice) {
+        int shard,
+        long releasedRows,
+        long owedRows,
+        long rows,
+        boolean filesGone,
+        boolean overwritten,
+        String losses,
+        String advice) {
     /** For released files of which nothing was erased. */
     public RemainingSource(int shard, long releasedRows, long rows, boolean filesGone, String losses) {
         this(shard, releasedRows, releasedRows, rows, filesGone, !filesGone, losses, AdviceRule.RESTORE_THE_SOURCE);
     }
 
     public RemainingSource noting(String finding) {
-        return new RemainingSource(shard, releasedRows, owedRows, rows, filesGone, overwritten, losses + "; " + finding, advice);
+        return new RemainingSource(
+                shard, releasedRows, owedRows, rows, filesGone, overwritten, losses + "; " + finding, advice);
     }
 
     /** Whether the shard is refused whatever the archive holds. */

@@ -180,7 +180,7 @@ public final class ReleasedShard {
                                 owedRows(),
                                 source.sum(ScanResult.Scanned::rows),
                                 lost.filesGone(),
- lost.overwritten() || asked.readsDatabase(),
+                                lost.overwritten() || asked.readsDatabase(),
                                 asked.readsDatabase() ? TABLE_DIFFERS : lost.words(),
                                 AdviceRule.restoreTheSource(asked))));
     }
@@ -213,13 +213,17 @@ public final class ReleasedShard {
                             ? fingerprints.match(others).thenApply(this::losses)
                             : CompletableFuture.completedFuture(
                                     new Losses(
-                                            true, true, "the released manifest is lost, so its files may be gone and new ones cannot be named"));
+                                            true,
+                                            true,
+                                            "the released manifest is lost, so its files may be gone and new ones cannot be named"));
                 });
     }
 
     private static @Nullable Losses losses(ManifestResult.Differences found) {
         boolean gone = !found.removals().isEmpty();
-        return found.anyLoss() ? losses(gone, !found.overwrites().isEmpty(), gone ? "are gone" : "were overwritten", found.arrivals()) : null;
+        return found.anyLoss()
+                ? losses(gone, !found.overwrites().isEmpty(), gone ? "are gone" : "were overwritten", found.arrivals())
+                : null;
     }
 
     /** No fingerprint is trusted here: the listings' digests show whether the released files are all that is left over. */
@@ -230,7 +234,8 @@ public final class ReleasedShard {
     }
 
     private static Losses losses(boolean filesGone, boolean overwritten, String fate, List<String> arrivals) {
-        return new Losses(filesGone, overwritten, "released files " + fate + ", and since then: " + String.join("; ", arrivals));
+        return new Losses(
+                filesGone, overwritten, "released files " + fate + ", and since then: " + String.join("; ", arrivals));
     }
 
     /** How the job asks about something else than what was released. What it leaves unsaid is no difference. */

@@ -49,9 +49,11 @@ public record TopUpRule(Custody custody, Terms terms, String hashKey) {
      * Whether there is anything to top up. New files of another range count too, since a released source may share its folder. So does
      * an export without rows, unless it has taken the place of a released file, as one that has failed would.
      */
-    public static boolean hasNews(ShardState state, Decision.Source source, Digest later, @Nullable RemainingSource remaining) {
+    public static boolean hasNews(
+            ShardState state, Decision.Source source, Digest later, @Nullable RemainingSource remaining) {
         boolean onlyNewFiles = remaining != null && !remaining.overwritten();
-        return later.count() > 0 || (state.release() != null && !state.sourceIsReleased() && (source.outsideRows() > 0 || onlyNewFiles));
+        return later.count() > 0
+                || (state.release() != null && !state.sourceIsReleased() && (source.outsideRows() > 0 || onlyNewFiles));
     }
 
     /** The shard's open obligations and successor digests whose rows, with the later ones, are the archive's. */

@@ -125,7 +125,9 @@ public record Manifests(TaskContext context, Scratch scratch) {
             case FIRST_LOSS, FIRST_ARCHIVE_LOSS ->
                 !changes.removals().isEmpty() || !changes.overwrites().isEmpty();
             case LOSSES -> changes.removals().size() + changes.overwrites().size() >= Changes.MAX_NAMES;
-            case EACH_KIND -> !changes.removals().isEmpty() && (changes.onlyAdded() || !changes.overwrites().isEmpty());
+            case EACH_KIND ->
+                !changes.removals().isEmpty()
+                        && (changes.onlyAdded() || !changes.overwrites().isEmpty());
         };
         if (task.now().stream().allMatch(files -> files.page() != null)) {
             changes.findLosses(enough);

@@ -74,7 +74,8 @@ class TopUpRuleTest {
         var source =
                 new Decision.Source(then.export(), then.pages(), then.files(), then.rows(), then.encoding(), outside);
 
-        assertThat(TopUpRule.hasNews(state, source, new Digest(later, 0, 0), null)).isEqualTo(news);
+        assertThat(TopUpRule.hasNews(state, source, new Digest(later, 0, 0), null))
+                .isEqualTo(news);
     }
 
     @Test

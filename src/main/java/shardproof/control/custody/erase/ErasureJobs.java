@@ -111,9 +111,11 @@ record ErasureJobs(List<JobState> all, List<String> similar, Selector selector) 
         for (JobState one : named) {
             for (JobState other : named) {
                 if (!homeOf(one).isApartFrom(homeOf(other)) && !selector.isPlacedAlike(one.job(), other.job())) {
-                    throw new BadInputException("the jobs " + one.job().name() + " and " + other.job().name()
-                            + " may share files, but take a selected column from different places, so they would select different rows."
-                            + " Run erase for each of them, with its own names for the columns, and only itself in --jobs");
+                    throw new BadInputException(
+                            "the jobs " + one.job().name() + " and "
+                                    + other.job().name()
+                                    + " may share files, but take a selected column from different places, so they would select different rows."
+                                    + " Run erase for each of them, with its own names for the columns, and only itself in --jobs");
                 }
             }
         }

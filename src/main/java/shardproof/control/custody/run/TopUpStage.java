@@ -202,7 +202,10 @@ final class TopUpStage {
                             compared.source().minus(later.rows()));
             if (contradicted
                     || !TopUpRule.hasNews(
-                            job.shard(found.shard()), found.basis().source(), later.rows(), found.facts().remaining())) {
+                            job.shard(found.shard()),
+                            found.basis().source(),
+                            later.rows(),
+                            found.facts().remaining())) {
                 return completedFuture(new Candidate(found, later, null, false));
             }
             // The later rows are compared as they are stored, or a redaction could hide an altered one.
