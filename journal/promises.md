@@ -4,11 +4,11 @@
 
 The fault checker was written with the system, and so could share its blind spots. Before each release,
 a model that had not read `src/main` listed the promises of the README and `docs/`, and then held that list
-against what the checker reads. This is the latest list, checked on commit `4d9503e`, and on separate machines on `50a4453`, which lacks one cure. It was made from the last one and the manual's changes since.
-This time the model wrote none of the product, but it did read the rules' source, to tell a violation from an outdated check.
+against what the checker reads. This is the list for 0.9.0, made from the last one, the README, the manual and the changelog.
+The model wrote none of the product. It read the source only to trace violations, and to plant bugs. [The runs](fault-runs.md#the-runs-for-090) say on which commits it was checked, and [what did not hold](#what-did-not-hold-as-written) follows below.
 
-A name in quotes is a rule of the [fault runs](../docs/faults.md#what-is-checked), as `tools/faults` prints it. A class is a test of the suite; those were matched by their names and by
-[the table of false passes](../src/test/false-passes.md), and were not read.
+A name in quotes is a rule of the [fault runs](../docs/faults.md#what-is-checked), as `tools/faults` prints it. A class is a test of the suite; those were matched by their names, their methods' names and
+[the table of false passes](../src/test/false-passes.md), and were not read. A *scenario* is one of `tools/faults fleet`, which holds every answer to the generator's, but keeps no record that bugs could be planted in.
 
 ## The four central promises
 
@@ -24,7 +24,7 @@ A name in quotes is a rule of the [fault runs](../docs/faults.md#what-is-checked
 | 3. A verdict survives the crash, pause or partition of a minority | "verdict kept", "no void without a change" | |
 | … and reads the same afterwards | "re-reads agree", "same certificate", "linearizable reads" | |
 | 4. Never wrongly VERIFIED under failures | "no wrong VERIFIED" | `SimulationTest` |
-| Finished work is not redone | "finished tasks not redone": scans only, by the product's own counter. Broken once, and mended: see below. | `RestartTest`, `LostWorkerTest`, `SimulationTest` |
+| Finished work is not redone | "finished tasks not redone": scans only, by the product's own counter. A wipe of the work store and a bad worker excuse some. | `RestartTest`, `LostWorkerTest`, `SimulationTest` |
 
 ## What failures may cost
 
@@ -56,7 +56,7 @@ A name in quotes is a rule of the [fault runs](../docs/faults.md#what-is-checked
 | A majority that runs and reaches the work store answers within 20 s | "a majority answers", throughout each run on one machine, counted from when its nodes listen; `… one beside …` also demands a certificate |
 | … but not if only the absent nodes have the last entries | The "kept" rules, in `… and outvote` |
 | Without the lost nodes' marks, or with an empty majority, there are no answers, and the latter sets `needsRecovery` | "no answer without a majority", "progress" |
-| A worker exits with 0 on SIGTERM | "a worker stops cleanly", for workers that have joined |
+| A worker exits with 0 on SIGTERM, within the 30 s that a supervisor should allow | "a worker stops cleanly", for workers that have joined |
 | Under `archive.live`, files of other shards or beyond the range void nothing, nor does an unreadable one | "no void without a change" |
 | … a late copy in another shard's folder, a compaction or an unreadable file stops the gate | "no pass after a change", "right offenders" |
 | … and a run ends with verdicts beside a writer that compacts | "progress", "no refusal without a cause" |
@@ -83,16 +83,57 @@ A name in quotes is a rule of the [fault runs](../docs/faults.md#what-is-checked
 | A file that does not parse leaves its shard, or in the archive every shard, without a verdict | "no wrong VERIFIED", "right offenders" |
 | No secret is in a log, a reply or the work store | "no secret shown" |
 | Exit codes fit the verdicts; no request crashes a node | "exit code", "no crash" |
-| Fail-over takes under two seconds; a node without a majority says so | Timed by `tools/faults failover`; no rule holds a run to it. It was missed for a deafened leader in earlier timings: see below. |
+| Answers pause only briefly when the leader is lost; a node without a majority says so | Timed by `tools/faults failover`. No rule holds a run to less than the 20 s. |
+| Each pass of the gate records an obligation, which only an act ends | "a gate obliges", "obligation kept", "only an act ends an obligation" |
+| Acts and audits are signed and kept, and a repeat under one key takes effect once | "act kept", "audits kept", "genuine documents", "a repeat is the same act" |
+| Audits pass before, during and after an erasure or a redaction, and any other loss fails them | "an audit finds each loss", "no refusal without a cause", "an erasure counts its rows" |
+| A top-up passes only if the archive has the earlier rows and the late ones | "no wrong VERIFIED", "no release without its rows" |
+| A gate needs a waiver only for a table whose owed rows are out of reach | "no refusal without a cause" |
 
-The checker caught all 58 planted bugs in the record of seed 807 on `4d9503e`. These doctor the record, not the product.
-[Two bugs in the product](fault-runs.md#two-bugs-planted-in-the-product) were caught too.
+The checker catches all 93 planted bugs of `tools/faults plant`, which `FaultRunTest` runs. These doctor the record, not the product.
+[Three bugs in the product](fault-runs.md#three-bugs-planted-in-the-product) were caught too, as were [two earlier ones](fault-runs.md#two-bugs-planted-in-the-product).
+
+## The mechanisms of 0.9.0
+
+| Promise | In the fault runs | Left to other tests |
+|---|---|---|
+| A gate reads only the new files of another job's archive, and still notices any loss there | "no pass beside a loss", with `--catalog` | The number of reads: `CatalogTest` |
+| A lost, damaged or stale catalog costs only reads | That rule, "no refusal without a cause" and "an audit finds each loss", with `--catalog` | `CatalogTest` |
+| `audit --reread` finds a deleted or overwritten file at once | "an audit finds each loss", with `--catalog` | |
+| … and silently damaged bytes within one turn, and `oldestRead` is true | Never met, since a write to a local file changes its version | `RollingAuditTest`, `RereadRuleTest` |
+| A later range skips only unchanged files that lie outside it | "no wrong VERIFIED", "no refusal without a cause", with `--catalog` | `SkippedFilesTest` |
+| A top-up reads only some files, and passes no key that is owed already | "no wrong VERIFIED", with `--catalog` | The reads: `TopUpTest`, `SingleErrorTest` |
+| The members change without a stop, and lose no verdict to kills, cuts or old disks meanwhile | Every rule, and "members kept", in `change members …` | `MembersTest`, `RandomChangesTest`, the Spin model, and the scenarios `grow-to-five` and `replace-revoked` |
+| A removed node takes no part, even with an old or empty disk | "a removed node answers nothing", "progress" | Its votes: `MembersTest` |
+| Three to seven nodes remain, and no name is reused | Never tried | `MembersTest` |
+| One error in a worker passes no differing rows, refuses no shard, reports no loss and spoils no erasure | Every rule, in `bad worker flips single hashes` | Errors elsewhere than in a row's hash: `SingleErrorTest` |
+| A worker that goes on miscomputing or misreading gets no sound row listed, and no sound file refused | "right offenders", "no refusal without a cause", in `bad worker … throughout`. **[Broken](#what-did-not-hold-as-written).** | `OutvotedWorkerTest`, and the scenarios `worker-flips-…` |
+| … and is named and set aside | No rule | `OutvotedWorkerTest` |
+| A run waits out an outage of a store, a catalog or a database, and resumes by itself | "no refusal without a cause" and "progress", with `--servers`, for some seconds | For minutes, and expired keys: the scenarios `input-outage-…`, `work-store-…` and `keys-…`, `UnaidedRunTest`, `FailingFleetTest` |
+| A worker saves its work on SIGTERM, and workers that keep dying get no file refused | The files are too small to show it | The scenarios `lives-…` and `half-…`, `UnaidedRunTest`, `SavedScansTest` |
+| A sound ledger descends from every checkpoint that it has issued, so no fault raises a false alarm | "checkpoints kept", in every run | `RolledBackClusterTest` |
+| After a rollback of all disks and the work store, gates and audits exit with 3 for an account that saw a lost release | "no pass on an old ledger", with `--rollback` | Lost acts, revocations, copies, bundles and `--state`: `RolledBackStateTest`, `LineageTest` |
+| The gate needs two workers to look at a store that may have replicas | Met with `--servers`, but no worker sees an older copy | `SecondWorkerTest` |
+| Silent and slow workers are named, and `waiting_tasks` follows the queue | No rule | `FailingFleetTest`, `ApiServerTest` |
+| A slow request is repeated, and the requests can be capped | No rule | `HedgingTest`, `RequestCapTest`, and the scenarios `s3-…` |
+| The gate refuses a replicated deletion, a dead key and an expiring archive | Never met | `KeysAndReplicasTest`, `ExpiringArchiveTest`, against an imitation of Amazon |
+| Erased rows that return fail audits and `verify` | Never met | `ErasedListTest`, `ReturnedRowsTest`, `RandomOperatorMovesTest` |
+| A job that owes rows takes another archive only with `--moved` | Never met | `ArchiveMoveTest` |
+| One waiver answers one kind of risk | Only last copies are waived | `WaivedRisksTest` |
+| `delete-released` deletes no changed file and no archive | The runs delete by name | `GuardedDeletionTest`, `SwappedSourceTest` |
+| CSV, tables without a unique key and tables without a shard column are compared exactly | Never met | `CsvPropertyTest`, `CsvJobsTest`, `RepeatingKeysTest`, `RandomTwinsTest`, `OriginTablesTest` |
+| A database's rows are deleted only if they are the certified ones | The runs release tables, but run no script | `GuardScriptTest`, `GuardedDropTest`, `ExchangePartitionTest` |
+| What one engine misreads is a warning or a refusal | Never met | `ReadBackTest`, `EnginesReadBackTest` |
+| Bundles are complete, encrypted, and restore in any order | Never met | `CompleteBundleTest`, `SealedExportTest`, `RandomRestoresTest` |
+| The release archive names its libraries' licences | | `ReleaseArchiveTest` |
+| A control node's memory, and a core that makes one error in every worker | **Nothing.** The manual promises nothing of the first. | |
+| The speeds and sizes in the README and the manual | **No test.** They are measurements, each with its own entry. | |
 
 ## What earlier releases stored
 
 The fixtures in the suite were written once. So a script, which is not kept, also had real builds of 0.1.0 (`f9fe302`), 0.2.0 (`1098d63`) and
 0.3.0 (`22c1161`) each make a `--state` and a cluster, with a MISMATCH, a void, a released and deleted shard, certificates and a bundle.
-`3ed3149` then opened them, in 70 steps for each release, and all passed. **That was not repeated on `4d9503e`,** where only the suite's fixtures show it.
+`3ed3149` then opened them, in 70 steps for each release, and all passed. **This check did not repeat that for later releases,** and leaves them to the suite's fixtures.
 
 - The status and the public key were the same. `check` asked for one `verify`, and then passed the old certificate, byte for byte.
 - The void certificate stayed void. The old MISMATCH was voided and given again, with the same manifest and keys.
@@ -131,6 +172,8 @@ each on `c79f52f`, mostly against `cluster up`. All held. **They have not been r
 
 ## What did not hold as written
 
+WHATFAILED
+
 On `50a4453`, a finished scan of a live archive [was redone once](fault-runs.md#a-live-archives-chunk-was-read-again). That is mended.
 
 The runs after 0.3.0 found [four faults](fault-runs.md#the-runs-after-030), which are mended. On `ce67a85`, fail-over from a deafened leader still took over two seconds.
@@ -165,7 +208,7 @@ On `0fdc21d` these three did not. The manual or the product has since been chang
 | An old member cannot overwrite a recovered node's mark; a node that moves with its disk is not followed | `LostDiskTest`, `ReplacementTest` |
 | One wrong bit hides no row from a list of keys | `HiddenRowsTest` |
 | A copied `--state` counts as restored; a copied or renamed released folder is recognised | `CopiedFoldersTest` |
-| What 0.4.0 stored opens, and its kept scans are not reused | `UpgradeTest`, `StoredFormatsTest`, `OldBundleTest` |
+| What every earlier release stored opens, and its kept scans are not reused | `UpgradeTest`, `StoredFormatsTest`, `OldBundleTest` |
 | S3's lost pages, short bodies and silences | `S3FaultsTest` |
 | A released shard passes again on the proofs that rest on a manifest | `ReleasedShardTest`, `SimulationTest` |
 | `--state` survives a power loss | `LocalLogTest`. One real loss, just after a release and a void, was last tried on `0fdc21d`. |
@@ -173,11 +216,11 @@ On `0fdc21d` these three did not. The manual or the product has since been chang
 | A revocation takes effect at once | `RevocationTest` |
 | `restore`, and edits of the key, `optional` or `names` | `RandomOperatorTest`, `RestoreOnClusterTest`, `ProtectedRowsTest`. The fault runs do none of these. |
 | A store that returns wrong bytes, throttles or expires objects | `SimulationTest`, `AmazonTest`, `DeletableFilesTest` |
-| A task that was handed back on SIGTERM counts against no file | The fault runs' tasks last milliseconds, so they seldom meet that. |
+| A task that was handed back on SIGTERM counts against no file | `FailingFleetTest`, and the scenarios `lives-…`. The fault runs' tasks last milliseconds. |
 | Recoveries, and replacements under a new name, on separate machines | **Nothing.** They ran on one. |
 | A node that loads for 15 minutes exits | `WatchdogTest` has the mechanism. **Nothing** waits that long. |
 | A write that a power loss tears within a block | **Nothing** real: the losses dropped whole blocks. Flipped bits stand in for it. |
-| Pauses and partitions while large inputs are read | The fault runs' files are tiny, and the trial above only kills. |
+| Pauses and partitions while large inputs are read | The scenarios `zone-lost`, `leader-deaf`, `workers-deaf` and `worker-slow-cpu` |
 
 ## Promises that are not about failures
 

@@ -87,6 +87,7 @@ def check(entries: list[Json]) -> list[Violation]:
     violations += (Violation(*found) for found in debts.check(entries, wipes + recoveries))
     for job in (entry for entry in entries if entry["op"] in ("job", "passing job")):
         violations += _manifests_kept(job, by_job[job["job"]], wipes)
+    endings = list(_endings(entries))
     for job in (entry for entry in entries if entry["op"] == "job"):
         writes = [entry for entry in by_job[job["job"]] if entry["op"] == "write"]
         replies = [entry for entry in by_job[job["job"]] if "reply" in entry]
@@ -96,7 +97,7 @@ def check(entries: list[Json]) -> list[Violation]:
         around = job | {
             "deletions": deletions,
             "elsewhere": _changes_elsewhere(job, entries),
-            "withdrawals": [e for e in entries if e["op"] == "withdraw" and not e.get("reply", {}).get("refusal")],
+            "endings": endings,
             "outdated": _voided_for("no longer proved elsewhere", replies),
             "unbound": _voided_for("the obligation for which it kept rows has ended", replies),
         }
@@ -107,6 +108,18 @@ def check(entries: list[Json]) -> list[Violation]:
 
 def spoils_scans(entry: Json) -> bool:
     return bool(entry["op"] == "fault" and entry["kind"].startswith(("bad worker", *WORK_STORE_LOSSES)))
+
+
+def _endings(entries: list[Json]) -> Iterator[Json]:
+    """Each obligation that an act may have ended, with the time of the first request for that act."""
+    asked: dict[str, float] = {}
+    for entry in entries:
+        if entry["op"] == "withdraw" and not entry.get("reply", {}).get("refusal"):
+            yield entry
+        elif entry["op"] == "custodian retire":
+            invoked = asked.setdefault(entry["request"]["reason"], entry["invoked"])
+            ended = entry.get("output", {}).get("act", {}).get("obligations", [])
+            yield from ({"id": each, "invoked": invoked} for each in ended)
 
 
 def _changes_elsewhere(job: Json, entries: list[Json]) -> list[Json]:
@@ -474,9 +487,7 @@ def _against_files(
     if (
         ended
         and (shard, first.generation) in job["unbound"]
-        and any(
-            act["id"] in shown.get("reason", "") and act["invoked"] < ended["returned"] for act in job["withdrawals"]
-        )
+        and any(act["id"] in shown.get("reason", "") and act["invoked"] < ended["returned"] for act in job["endings"])
     ):
         return
     if ended and not any(

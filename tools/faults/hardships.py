@@ -315,6 +315,8 @@ class Hardships:
 
         def recovered() -> bool:
             nonlocal chosen
+            for node in self._cluster.controls:
+                self._cluster.vouch_if_asked(node)
             if newer := next((n for n in survivors if self._says(chosen, f"{n.name} has a newer log")), None):
                 chosen = newer
                 chosen.restart(*options)

@@ -272,12 +272,13 @@ class Cluster:
 
     def vouch(self, control: Node) -> None:
         """Follows docs/operations.md for a node that has lost its folder while others are away."""
+        wait_for(f"{control.name} to ask for a voucher", partial(self.vouch_if_asked, control))
 
-        def challenges() -> list[str]:
-            return re.findall(r"--challenge ([^']+)", self._api.health(self.server(control))["detail"])
-
-        wait_for(f"{control.name} to ask for a voucher", lambda: bool(challenges()))
-        self._administer("vouch", f"--challenge={challenges()[0]}")
+    def vouch_if_asked(self, control: Node) -> bool:
+        challenges = re.findall(r"--challenge ([^']+)", self._api.health(self.server(control))["detail"])
+        for challenge in challenges:
+            self._administer("vouch", f"--challenge={challenge}")
+        return bool(challenges)
 
     def marks(self, control: Node) -> list[Path]:
         return list(self.work.glob(f"evidence/witness/log-*/{control.name}~*.json"))
