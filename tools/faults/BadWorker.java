@@ -32,7 +32,6 @@ public final class BadWorker implements ClassFileTransformer {
 
     public static void premain(String file, Instrumentation jvm) {
         jvm.addTransformer(new BadWorker());
-        takeOrder(Path.of(file));
         Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory())
                 .scheduleWithFixedDelay(() -> takeOrder(Path.of(file)), 50, 50, TimeUnit.MILLISECONDS);
     }

@@ -112,7 +112,6 @@ class Fleet:
             self.equip(node)
         if scenario.flips_a_hash:
             bad_workers.infect(self.workers[0], folder.parent)
-            bad_workers.order(self.workers[0], 100)
 
     def equip(self, node: Node) -> None:
         """Prepares a node that has not run yet."""

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from functools import partial
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, Signals
 
+from bad_workers import order
 from fleet import CLIENT, Fleet, Scenario
 from fleet_store import BYTES_A_SECOND, INPUTS, WORK
 from machines import FULL
@@ -179,6 +180,7 @@ def flip_reads(fleet: Fleet, share: float) -> None:
 
 def flip_hash(fleet: Fleet) -> None:
     """One bit of one row's hash flips in one worker, once, by BadWorker.java."""
+    order(fleet.workers[0], 100)
 
 
 def slow_leader_disk(fleet: Fleet, delay_s: float) -> None:
