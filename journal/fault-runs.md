@@ -23,6 +23,8 @@ live archive, and half a range. The careless operator edits its own job's paths,
 | `jump clock …` | A node's clock moves by up to 5,000 days. |
 | `… for minutes`, `… for a whole job`, `… snapshot…` | Nodes stay away for long. |
 | `recover on the wrong node` | An empty node gets `--recover`, and must refuse. |
+| `change members and …` | A new node takes another's place, with a kill, a cut or an old disk in mid-change. |
+| `bad worker …` | One of three workers flips single hashes, or for 10 s one in each batch, or a bit in each read. |
 
 ## How the checker knows the right answer
 
@@ -58,6 +60,95 @@ so the checker needed no new rule. The work store stays local, and MySQL, delete
 
 **That violation is not cured, and has no test.** The run ended undecided after 330 s, and blamed files that had been still for four minutes. By reading, each obligation of any job raises the fence, for which the ledger drops a list of
 archive rows, and the custodians passed a gate during each of its rounds. The note now names that cause. Holding the gates during a round would stall releases, and a fence for each archive would need to know which archives are copies.
+
+## The runs for 0.9.0
+
+A tester (a model) that had written none of the product first [listed the promises](promises.md#the-mechanisms-of-090). The runs met neither the catalog nor a bad worker, and judged no answer about checkpoints or members.
+
+| Added | How | What lost |
+|---|---|---|
+| `--catalog` | A *cataloguer* keeps 4,400 files, which make three segments, under a range beside an earlier job. It compacts them, tops them up and harms them in five ways. Before a quarter of its questions it loses, damages, rolls back or swaps the job's scratch objects. It asks a rolling audit, `verify`, and the gate of an unrelated table. | The usual tiny tables have one segment, so that `--reread` reads everything. Harming all jobs' scratch would have blinded "finished tasks not redone". |
+| "no pass beside a loss" | The unrelated gate always waives, on a new verdict. Its waivers must name the cataloguer's table if an owed row is gone, and must not if that table is whole. | Without a waiver, the gate names only one table, and under this load some other one is nearly always broken. |
+| Bad workers | A Java agent flips the bits on order. Each fault fails unless a bit was flipped. | A preloaded library, as for slow disks, would miss local reads, which bypass `pread`. |
+| Checkpoints | A client shows its latest and a random older one each second. `--rollback` puts back all disks and the work store. An account without checkpoints must then pass an audit, or the fault has not bitten, and the releasing account must pass nothing. | It cannot be one fault among others, since it loses a release. |
+| Members | Each list of members is held to the changes, and each newcomer gets a reader. | |
+
+Up to four runs and a build shared eight cores. The load is that of the whole machine of 32, at a run's start and end. Even seeds have five control nodes, but for 900, 908 and 910. Every run is listed.
+
+| Commit | Seed | Faults | Load | Result |
+|---|---|---|---|---|
+| `82025159` | 901, 902 | The seven `change members …`, each | 38 to 101 | No violation in 7,912 replies. The longest silences were 10.8 and 15.4 s. Seed 901 ran before the new rules. |
+| | 900, `--catalog --rollback` | The three `bad worker …`, and `kill leader` | 61 to 110 | No violation, but the cataloguer got no further than its first audit. It now finishes its round. |
+| | 903, `--catalog` | 28 kills, pauses, cuts, SIGTERMs and old disks | 112 to 79 | No violation. Most of the cataloguer's steps came after the faults, so a fault now waits for a step. |
+| | 905 | 20, of `bad worker *,terminate worker,kill leader` | 95 | **17 violations,** all while a worker erred throughout: see below. |
+| | 909, with a build that logs reports | 6 of `bad worker misreads throughout` | 106 to 88 | **121 violations,** all refusals. It served to trace seed 905. |
+| | 906, `--rollback` | 31 of 45 usual kinds | 74 to 86 | **"progress": no certificate in 120 s.** No wrong answer in 14,555 replies. |
+| | 1 | The nine of `FaultRunTest` | 88 to 75 | No violation |
+| | 910, `--servers` | Each server killed and paused, and six others | 69 to 150 | **One refusal with misleading advice** in 13,485 replies |
+| | 911, `--rollback` | 3 of 10, with recoveries | 69 to 146 | **"progress": a recovery did not end.** The tool was outdated. |
+| `73a5a205` | 911 again, with the tool mended | 9 of 10 | 139 to 144 | **"progress": no `check` in 120 s.** Three recoveries ended. No wrong answer in 10,079 replies. |
+| | 905 again, with the workers' cures | 20 | 145 to 102 | **An audit ended with `archive-in-doubt`** for two shards. A third violation was the checker's. |
+| `fbaaf406` | 912, `--catalog --rollback` | Three `change members …`, single flips, and two others | 61 to 55 | No violation in 7,558 replies |
+| | 913 | Slow disks, a replacement, a forget, a mute minority and a snapshot | 61 to 78 | **"progress": no snapshot was sent,** in the last fault. The tool was outdated. |
+| | 913, with that fault mended and alone | 1 | 49 to 45 | No violation |
+
+On `82025159`, `RandomFaultsTest` and `RandomChangesTest` passed with `-Dlog.rounds=40`, and `scripts/model-check full` gave the expected outcome for all 67 models, in 43 minutes.
+
+### Bad workers
+
+Single flipped hashes broke no rule in any run. A lasting fault did, in three ways.
+
+1. **Sound rows were listed as altered,** with no differing column, and a sound top-up was refused. A drill-down avoids the worker of the scan, but no worker was recorded for a scan that had inherited files. So a worker bore out its own error after nearly every change. The scenarios had missed it, since they verify only once.
+2. **Sound files were refused as `file-unstable`.** Our first guess was a report that arrived twice. The logging build showed that a failed *second* read is another kind of result, which no other worker confirmed. [Both are mended](bugs/bad-worker-bears-out-inherited-scan.md).
+3. **A run ends with the archive in doubt,** seconds after the worker was set aside for that job. We infer that another job's gate read the file on that worker, but findings are not logged. It is a known issue, and the rule stays as it is, so `bad worker misreads throughout` can still fail a run.
+
+The faults also pick another worker each time and replace none. In seed 909, two workers were thus set aside for a job when the third misread, and its word alone refused a file. And all workers flip the same bit, so a later one can bear out an earlier one's scan.
+
+### Gates that outlast their clients
+
+In seeds 906 and 911, a fault's own client asked for a gate twenty times, and hung up after its 6 s each time. Clients with more patience got their answers meanwhile, in 7 to 39 s. Each gate lists the archives of 25 to 40 other jobs, on four slots,
+and starts again when other work overtakes it. Both are known issues. The limit was not changed.
+
+### Changes of the checker
+
+The model that mended the product was asked to read these.
+
+| Before | Now | Why |
+|---|---|---|
+| A recovery vouched for no node. | It vouches for each that asks, as the manual says. | A node without a lost peer's mark has asked since 0.8.0, so these faults had not been run since. |
+| A follower came back once the others had taken two snapshots. | They must also have dropped the entries that it lacks. | Snapshots now come sooner than purges. The follower was open again 4 s after it listened, and no snapshot was seen. |
+| Only a `withdraw` explained the void of advice that named an ended obligation. | A custodian's `retire` of that very obligation does too. | The product's reason named it. |
+| A refusal for another table's file that changed under the gate was a violation. | The client waives, and that table must have been changed during the request. | The refusal has a cause. Its advice is a known issue. |
+
+### Three bugs planted in the product
+
+One build had all three, and one run with seed 908, `--catalog --rollback` and one fault caught each.
+
+| Planted in `82025159` | Caught as |
+|---|---|
+| A gate believes the catalog for a file's path, whatever its version | "no pass beside a loss", once |
+| A range skips a file by its path, whatever its version | "no refusal without a cause", three times |
+| A client passes gates and audits although its checkpoint is ahead | "no pass on an old ledger", twice |
+
+### Status after a fail-over
+
+These are the longest times without any status during each such fault, in seven of the runs above, under their load.
+
+| Fault | Times | Median | Worst |
+|---|---|---|---|
+| The leader is killed | 15 | 1.1 s | 1.6 s |
+| It is paused | 5 | 1.1 s | 1.6 s |
+| It is muted, deafened, cut off or terminated | 4 | 1.8 s | 2.0 s |
+| All nodes are killed, and restart up to 3.5 s later | 5 | 7.8 s | 14.0 s |
+
+### Fleet scenarios
+
+| Commit | Scenario | Seconds | Result |
+|---|---|---|---|
+| `73a5a205` | Undisturbed; `worker-flips-all-reads`; `half-terminated`; `input-outage-2m` | 79; 108; 114; 199 | Unaided and right |
+| | `worker-flips-one-hash` | 95 | **No bit was flipped.** The launcher's trial start of the JVM had taken the new agent's order. |
+| | The same with that mended, and `--light` | 66 | Unaided and right, and the worker was named |
+| `fbaaf406` | `grow-to-five` | 81 | Unaided and right. The newcomers joined after 23 s of their 30. |
 
 ## What the runs found
 

@@ -107,7 +107,7 @@ The checker catches all 93 planted bugs of `tools/faults plant`, which `FaultRun
 | A removed node takes no part, even with an old or empty disk | "a removed node answers nothing", "progress" | Its votes: `MembersTest` |
 | Three to seven nodes remain, and no name is reused | Never tried | `MembersTest` |
 | One error in a worker passes no differing rows, refuses no shard, reports no loss and spoils no erasure | Every rule, in `bad worker flips single hashes` | Errors elsewhere than in a row's hash: `SingleErrorTest` |
-| A worker that goes on miscomputing or misreading gets no sound row listed, and no sound file refused | "right offenders", "no refusal without a cause", in `bad worker … throughout`. **[Broken](#what-did-not-hold-as-written).** | `OutvotedWorkerTest`, and the scenarios `worker-flips-…` |
+| A worker that goes on miscomputing or misreading gets no sound row listed, and no sound file refused | "right offenders", "no refusal without a cause", in `bad worker … throughout`. **[Broken, and partly mended](#what-did-not-hold-as-written).** | `OutvotedWorkerTest`, and the scenarios `worker-flips-…` |
 | … and is named and set aside | No rule | `OutvotedWorkerTest` |
 | A run waits out an outage of a store, a catalog or a database, and resumes by itself | "no refusal without a cause" and "progress", with `--servers`, for some seconds | For minutes, and expired keys: the scenarios `input-outage-…`, `work-store-…` and `keys-…`, `UnaidedRunTest`, `FailingFleetTest` |
 | A worker saves its work on SIGTERM, and workers that keep dying get no file refused | The files are too small to show it | The scenarios `lives-…` and `half-…`, `UnaidedRunTest`, `SavedScansTest` |
@@ -172,7 +172,12 @@ each on `c79f52f`, mostly against `cluster up`. All held. **They have not been r
 
 ## What did not hold as written
 
-WHATFAILED
+For 0.9.0, no run passed a wrong shard, gate or audit, and none lost a verdict. [These did not hold](fault-runs.md#the-runs-for-090):
+
+- A worker that went on miscomputing had sound rows listed as altered, and one that misread had sound files refused. [Both are mended](bugs/bad-worker-bears-out-inherited-scan.md).
+- While a worker misreads, a run can still end with the archive in doubt. That is a known issue.
+- A gate can advise `--waive` where it should say `try-again`. That is one too.
+- On starved cores and beside dozens of jobs, gates took longer than the runs' clients wait. The manual promises no time for a gate.
 
 On `50a4453`, a finished scan of a live archive [was redone once](fault-runs.md#a-live-archives-chunk-was-read-again). That is mended.
 

@@ -234,12 +234,14 @@ class Hardships:
                 client.submit(job)
             for node, names in taken.items():
                 names |= node.snapshots() - before[node]
-            return all(len(names) >= 2 for names in taken.values())
+            purged = all(min(node.segments(), default=0) > last_segment[node] for node in taken)
+            return purged and all(len(names) >= 2 for names in taken.values())
 
         for node in minority:
             harm(node)
         before = {node: node.snapshots() for node in taken}
-        wait_for("two snapshots", each_took_two_more)
+        last_segment = {node: max(node.segments(), default=0) for node in taken}
+        wait_for("two snapshots and a purge", each_took_two_more)
         return client, data
 
     def _empty(self, majority: list[Node]) -> list[Node]:

@@ -106,6 +106,10 @@ class Node:
     def snapshots(self) -> set[str]:
         return {file.name for file in self.disk.glob("log/replica/*/sm/snapshot*.md5")}
 
+    def segments(self) -> list[int]:
+        """The first index of each file of the log."""
+        return [int(re.findall(r"\d+", file.name)[0]) for file in self.disk.glob("log/replica/*/current/log_*")]
+
     def is_receiving_snapshot(self) -> bool:
         return any(self.disk.glob("log/replica/*/tmp/*"))
 
