@@ -179,3 +179,53 @@ Those 37 seeds also tried whether a later run can end the alarm of a real loss. 
 
 None passed a loss. The plain seeds found none of today's three passes of erased rows: one took the narrower sequences, and the other two took reading.
 Seeds 700696, 700791, 701310, 720011 and 720379 are still open, and 701310 is now a `@KnownBug` test.
+
+## 28,000 new seeds
+
+A runner outside the project played the seeds from 800,000 on, on frozen classes, and noted each outcome at once. It took an hour of the idle time of 32 busy cores.
+
+**Cost.** A seed took about 2.8 core-seconds with warm-up, and then about 1.0. Most of the gain came from two changes, which we did not measure apart.
+`Parallel.map` started 250 threads a seed for steps that run one at a time, and now starts none for those. The runner also stretches no passphrase, which took 12% of the samples, since these moves never unseal a bundle.
+The rest of the profile is flat, with about a fifth in JSON.
+
+| Build | Played | Failed | Passed something wrong |
+|---|---|---|---|
+| `82025159` | 936 | 3 | |
+| `f4ee65f7`, before its rebase | 6,871 | 23 | |
+| `23a004b4` | 4,154 | 17 | 810244, and 810280 and 811114 as wrong counts |
+| `82ea36f3` | 2,525 | 4 | |
+| `426a070c`, before its rebase | 1,506 | 4 | |
+| `73a5a205` | 3,048 | 13 | 817289 and 817544 |
+| `1e4f5695`, before its rebase | 1,191 | 3 | |
+| `8b73ae04` | 5,345 | 15 | |
+| `1d6a7c2f` | 2,605 | 7 | |
+
+Fourteen seeds ran twice around a restart, so 28,167 differ. No audit passed a loss in them, but they showed three wrong passes, all fixed since.
+The last three rows have all three fixes, and passed nothing wrong in about 9,000 seeds. So 20,000 have not yet run on one final build.
+
+| Seeds | Outcome |
+|---|---|
+| 810244 | The gate counted an abandoned copy. Fixed |
+| 810280, 811114 | [A migration applied another table's list](bugs/migration-takes-other-tables-list.md). With two more steps, that passed a loss. Fixed |
+| 817289, 817544 | [Erased rows passed after a withdrawal](bugs/withdrawal-revives-rows-of-nested-erasure.md). Fixed |
+| 800206, 801788, 807166, 802236, 803610, 807821 | [A home stayed behind](bugs/home-stays-behind-rewrite.md) a move or a renaming. Fixed |
+| 805583 | The model did not forbid the original of a row that was deleted in its redacted form. It does now. |
+| 807417, 822954, 826190 | By reading, the model asks too much: a gate before the moved archive is verified, and a closing in a job without listed rows. It is unchanged. |
+| 825812, 826042, 827764 | On the last build only, a gate after a restore asks for a second worker. |
+| 16 others | A redaction is refused beside an erasure, in a folder whose jobs have different units. A `@KnownBug` test has it. |
+| 55 others | Rare orders of acceptances, withdrawals and top-ups refuse something sound, keep an erasure open, or repeat one. Most resemble a `@KnownBug` test by their steps, but few were traced. |
+
+A wrong count of the rows left looked harmless, and was the only sign of a pass of a loss. A sequence ends at its first failure, so each kind of failure deserves a look at what comes after it.
+
+| Other runs | Played | Failed |
+|---|---|---|
+| Ten moves with more migrations and rewrites | 605 | 2, with no wrong pass |
+| Overlapping erasures and withdrawals, after their fix | 1,581 | 12, with no wrong pass |
+| `SimulationTest`, on `73a5a205` | 3,161 | None |
+| `RandomOperatorTest`, from seed 800,000 | 8,003 | 17, with no lost row |
+
+Seven of those 17 were mistakes of that model, which now follows a refusal that names a blank or several risks, and knows a whole export beside an accepted loss. Nobody else has read those changes.
+Two more expect a second job's audit to name a shard that it has verified and the first job has released. One lists a released key as extra, to be kept, and seven refuse a flow around an erasure or an acceptance.
+
+**Mutants.** The rules' own tests left 536 of the 767 mutants in the lines that changed since `4733ff5c`, most of them in code that only the tests of `control` reach, which the mutation run leaves out.
+That is with new tests for `SecondCopyRule`, `OutdatingRule`, `Judge` and the edit of `unique`. Those for `SharedCopyRule` and `InheritedLists` came after the run. `FormerWithdrawals` and `RevivedRemainders` have none.
