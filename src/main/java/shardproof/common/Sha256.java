@@ -16,6 +16,9 @@ public final class Sha256 {
     /** A buffer cannot span a larger segment than 2 GiB. */
     private static final int STEP_BYTES = 1 << 30;
 
+    /** Copied for each use, since a provider makes its digests by reflection. */
+    private static final MessageDigest UNUSED = lookUp();
+
     private Sha256() {}
 
     /** Whether the text is a hash as {@link #hex} spells it. */
@@ -24,6 +27,14 @@ public final class Sha256 {
     }
 
     public static MessageDigest digest() {
+        try {
+            return (MessageDigest) UNUSED.clone();
+        } catch (CloneNotSupportedException e) {
+            return lookUp();
+        }
+    }
+
+    private static MessageDigest lookUp() {
         try {
             return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {

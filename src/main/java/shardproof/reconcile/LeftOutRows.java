@@ -30,7 +30,7 @@ public record LeftOutRows(@Nullable Extent extent, long unmappedRows, List<Strin
         return new LeftOutRows(
                 extent != null && extent.rows() == read.rows() ? extent : null,
                 read.unmappedRows(),
-                read.unmapped().size() > MAX_VALUES
+                read.unmapped().isEmpty() || read.unmapped().size() > MAX_VALUES
                         ? List.of()
                         : read.unmapped().keySet().stream().sorted().toList());
     }

@@ -94,7 +94,7 @@ final class Stratum {
                 }
             }
         }
-        return Arrays.stream(words).allMatch(word -> word == 0);
+        return Arrays.equals(words, new long[words.length]);
     }
 
     private void addTo(int at, long weight, long product) {

@@ -164,7 +164,9 @@ public final class Summary {
                 bytes / FILE_BYTES_PER_DIGEST, digestRoomBytes > 0 ? MANY_CELLS : FEW_CELLS, Integer.MAX_VALUE);
         failedFileDigests = mayFail ? Integer.MAX_VALUE : Math.max(fileDigests, MANY_CELLS);
         digests.beginFile(Math.max(failedFileDigests, spare != null && spare.hasRoom() ? spare.mostFileCells : 0));
-        fileShards.stream().forEach(number -> shard(number).beginFile());
+        for (int number = fileShards.nextSetBit(0); number >= 0; number = fileShards.nextSetBit(number + 1)) {
+            shard(number).beginFile();
+        }
         fileHasMisplaced = false;
         fileShards.clear();
         fileMisplaced.clear();
@@ -232,16 +234,19 @@ public final class Summary {
         fileMisplaced.forEach(key -> shard(key.shard()).note(key));
         Packer keySums = new Packer();
         Packer sums = new Packer();
-        fileShards.stream().mapToObj(this::shard).forEach(shard -> {
+        List<Integer> numbers = new ArrayList<>();
+        for (int number = fileShards.nextSetBit(0); number >= 0; number = fileShards.nextSetBit(number + 1)) {
+            Shard shard = shard(number);
+            numbers.add(number);
             keySums.word(shard.fileKeySum);
             if (!fileHasMisplaced) {
                 sums.digest(new Digest(shard.fileRows, shard.fileHigh, shard.fileLow));
             }
-        });
+        }
         return new FileRecord(
                 serial,
                 sound,
-                fileShards.stream().boxed().toList(),
+                List.copyOf(numbers),
                 keySums.content(),
                 sums.content(),
                 fileTenants == null ? ByteBuffer.allocate(0) : fileTenants.endFile(),

@@ -92,14 +92,18 @@ public final class Tally {
 
     /** For each tenant in order: the length of its encoding, that encoding, and the three numbers of its digest. */
     public byte[] bytes() {
-        ByteBuffer out = ByteBuffer.allocate(byTenant.keySet().stream()
-                .mapToInt(tenant -> Integer.BYTES + tenant.remaining() + 3 * Long.BYTES)
-                .sum());
-        byTenant.entrySet().stream().sorted(Map.Entry.comparingByKey()).forEach(each -> {
-            Digest rows = each.getValue();
-            out.putInt(each.getKey().remaining()).put(each.getKey().duplicate());
+        ByteBuffer[] tenants = byTenant.keySet().toArray(new ByteBuffer[0]);
+        Arrays.sort(tenants);
+        int bytes = 0;
+        for (ByteBuffer tenant : tenants) {
+            bytes += Integer.BYTES + tenant.remaining() + 3 * Long.BYTES;
+        }
+        ByteBuffer out = ByteBuffer.allocate(bytes);
+        for (ByteBuffer tenant : tenants) {
+            Digest rows = Objects.requireNonNull(byTenant.get(tenant));
+            out.putInt(tenant.remaining()).put(tenant.duplicate());
             out.putLong(rows.count()).putLong(rows.high()).putLong(rows.low());
-        });
+        }
         return out.array();
     }
 
