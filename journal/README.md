@@ -248,6 +248,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Inflating in vector lanes without gathers](inflate-in-lanes.md)
 - [Kernels for processors without AVX-512](kernels-for-avx2.md)
 - [What a warm worker gains depends on its processor](warm-worker-by-processor.md)
+- [The cold job had become dearer than 0.8.0's](cold-job-regression.md)
 - [SHA-256 of 16 files at once: built, and removed](sha-256-in-lanes.md)
 - [Large files without a copy on disk](large-files.md)
 - [Sharing one row group among threads](cutting-row-groups.md)
