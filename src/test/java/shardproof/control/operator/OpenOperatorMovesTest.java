@@ -66,6 +66,13 @@ class OpenOperatorMovesTest {
         holds("START 1 108, DEFAULT 10 114, TOP_UP 2 106, MEND 0 86");
     }
 
+    @Test
+    @KnownBug("after a restore, a gate also looks in the old folder that the restored job file names")
+    void aGatePassesAfterTwoMovesAndARestore() {
+        holds("START 3 63, TOP_UP 6 28, TOP_UP 4 20, REWRITE 0 19, TOP_UP 0 111, TOP_UP 2 108, REWRITE 2 28,"
+                + " ROLL_BACK 5 26");
+    }
+
     private static void holds(String moves) {
         assertThat(HUNT.failure(RandomOperatorMove.parse(moves))).isNull();
     }
