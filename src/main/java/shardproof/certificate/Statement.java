@@ -82,7 +82,7 @@ final class Statement<T> {
             String actual = statement.path("predicateType").asString("");
             if (!statement.path("_type").asString("").equals(TYPE) || !isKnown(actual)) {
                 throw new BadEvidenceException(
-                        "it is no " + noun + " that this version knows: its type is \"" + actual + "\"");
+                        "it is not " + (noun.startsWith("a") ? "an " : "a ") + noun + " that this version knows: its type is \"" + actual + "\"");
             }
             if (!(statement.path("predicate") instanceof ObjectNode fields)) {
                 throw new BadEvidenceException("its statement has no predicate");
