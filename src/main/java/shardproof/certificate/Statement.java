@@ -81,8 +81,8 @@ final class Statement<T> {
             JsonNode statement = Json.MAPPER.readTree(json);
             String actual = statement.path("predicateType").asString("");
             if (!statement.path("_type").asString("").equals(TYPE) || !isKnown(actual)) {
-                throw new BadEvidenceException(
-                        "it is not " + (noun.startsWith("a") ? "an " : "a ") + noun + " that this version knows: its type is \"" + actual + "\"");
+                throw new BadEvidenceException("it is not " + (noun.startsWith("a") ? "an " : "a ") + noun
+                        + " that this version knows: its type is \"" + actual + "\"");
             }
             if (!(statement.path("predicate") instanceof ObjectNode fields)) {
                 throw new BadEvidenceException("its statement has no predicate");

@@ -159,6 +159,7 @@ class RandomOperatorMovesTest {
             so do a second one, and an audit that follows it | START 4 30, ERASE 0 10, ERASE 0 117, WITHDRAW 0 1, PUT_BACK 0 1, MIGRATE 0 29, MIGRATE 0 31, ROLL_BACK 0 4
             a withdrawal revives the rows of a closed erasure within a half-done one | START 6 105, ERASE 0 82, ERASE 2 91, WITHDRAW 0 19
             or within one of two | START 2 46, ERASE 2 58, ERASE 4 113, PUT_BACK 0 97, ERASE 10 107, WITHDRAW 0 71
+            a gate asks for a second worker at a restored job's archive, which is its own | TOP_UP 1 60, GATE 0 36, TOP_UP 0 55, MIGRATE 2 19, ROLL_BACK 4 13, GATE 6 59
             """)
     void whatTheHuntFoundStaysFixed(String name, String moves) {
         assertThat(failure(moves)).as(name).isNull();

@@ -140,7 +140,13 @@ public final class HomeProofs {
             return Futures.done();
         }
         behind.forEach(each -> proved.remove(each.id()));
-        Home next = Objects.requireNonNull(nextHomes.get(behind.getFirst().id()));
+        Home named = Objects.requireNonNull(nextHomes.get(behind.getFirst().id()));
+        // A job that was only restored has pinned no folder. The workers still have to find this one at the place given
+        // here.
+        Home next = named.place() != null
+                ? named
+                : new Home(
+                        named.path(), named.settings(), session.state().pins().get(named.folder()), null);
         return search(next, Maps.toMap(behind, this::lineage), false)
                 .thenCompose(found -> sort(next, found, relied, proved, fleeting));
     }
