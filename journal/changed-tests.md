@@ -271,3 +271,26 @@ Written for 0.9.0, by a model that had written none of them. The findings come f
 | `HedgedStoreTest` | Stricter. The hedged write goes through `Scratch`, and a cached write must now be sent once too. |
 | `KeyTransferTest` is removed | Nothing is lost. It was an expected failure on a predicate that is gone. `RestoredKeysTest` moves a run of 66 MB, and `LargeBundleTest` takes one of several pieces through a real bundle. |
 | `RestoredKeysTest` | Stricter. Both former assertions hold for 66 MB instead of 17, and pieces may be repeated, missing or damaged. |
+
+## The testers' own changes
+
+Written for 0.9.0, by a model that had written none of them. The findings come from reading, and no bug was planted for them.
+
+| Test | Finding |
+|---|---|
+| `RandomOperatorModel`: a whole export passes beside an accepted loss | **Weaker in one corner, and rightly.** The accepted tenant's rows may now be in the export too. In such a shard the model no longer objects to a top-up that repeats owed rows. It still demands each exported row once, each other owed row, and no further one, so it admits no loss. |
+| `RandomOperatorCustody`: a refusal may name a blank | As strict. The manual promises that refusal, and its way out must still work. |
+| `RandomOperatorCustody`: a waiver names the risks | As strict about passes. The operator no longer gives a reason alone, which `WaiverScopeTest` and `WaivedRisksTest` cover. |
+| `RandomOperatorDebt` | Stricter about passes, since it forbids one more form of a deleted row. It accepts a refusal of that row in exchange, as the manual says. |
+| `GuardedDeletionTest` | As strict. Each former case has its data and its expected output, in a bucket of its own. The mirror's bucket may no longer fail to be made. |
+| `WaiverScopeTest`, `WaivedRisksTest`, `StolenKeyTest`, `CsvJobsTest`, `OpenErasureRefusalsTest` | Stricter. Each expects further refusals, or has lost an expected failure. |
+| `RetentionTest` | As strict. `PresumptionsTest` has both sides of the day of `keptUntil`. But that comparison no longer meets a real store's rules in this class. |
+| `KeysAndReplicasTest` | Stricter. The bound of 9 HEADs holds for a certificate and for a table that is kept whole, and a silent source needs its name. |
+| `MembersTest`, `StoredClusterTest`, `KeptStatesTest`, `OutvotedWorkerTest`, `SingleErrorTest`, `GateFaultsTest`, `EncodingTest` | As strict or stricter. Their former cases expect the same. |
+| The checker: a bad worker excuses repeated scans | As strict for every former fault. The new ones get the allowance of a wipe, which is loose. |
+| The checker: a `retire` explains the void of advice | As strict. The product's reason must name that very obligation, and the act must have been asked for before. |
+| The checker: a gate is refused since another table's file has changed | **Weaker.** A run had failed on this, and the product was not mended. The refusal has a cause, but its advice to waive is wrong, and no rule objects to that now. The table need not have changed during the request either: any earlier write to a custodian's or a careless operator's archive will do. The advice is a known issue. |
+| The faults: a recovery vouches for each node that asks | As strict as the manual. Nothing shows a node that asks without need. |
+| The faults: a follower stays away until a purge | Stricter, since it must now be sent a snapshot. |
+| The checker: a whole shard has no key twice, and a worker stops within 30 s | Stricter. |
+| The report's longest time without a status ends with the load | It is only printed. The rule of 20 s is unchanged. |
