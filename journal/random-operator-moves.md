@@ -211,7 +211,7 @@ The last three rows have all three fixes, and passed nothing wrong in about 9,00
 | 800206, 801788, 807166, 802236, 803610, 807821 | [A home stayed behind](bugs/home-stays-behind-rewrite.md) a move or a renaming. Fixed |
 | 805583 | The model did not forbid the original of a row that was deleted in its redacted form. It does now. |
 | 807417, 822954, 826190 | By reading, the model asks too much: a gate before the moved archive is verified, and a closing in a job without listed rows. It is unchanged. |
-| 825812, 826042, 827764 | On the last build only, a gate after a restore asks for a second worker, to look at an old folder that the restored job file names. A `@KnownBug` test has it. |
+| 825812, 826042, 827764 | On the last build only, a gate after a restore asks for a second worker, to look at an old folder that the restored job file names. A `@KnownBug` test has 826042. In the other two, that folder is the gate's own archive, whose pin now serves. |
 | 16 others | A redaction is refused beside an erasure, in a folder whose jobs have different units. A `@KnownBug` test has it. |
 | 55 others | Rare orders of acceptances, withdrawals and top-ups refuse something sound, keep an erasure open, or repeat one. Most resemble a `@KnownBug` test by their steps, but few were traced. |
 

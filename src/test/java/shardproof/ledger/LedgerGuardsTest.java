@@ -87,7 +87,7 @@ class LedgerGuardsTest {
                         "ListErasure[job, list, request]",
                         "FoldLists[job, lists]",
                         "FinishErasures[jobs, finished, outdates]",
-                        "CloseErasures[ids, spared]",
+                        "CloseErasures[ids, spared, keepsVerdicts]",
                         "KeepTallies[tallies]",
                         "ShelveActs[job, ids, earlier, volume]",
                         "RecordAudit[job, report, proofs, readAs]",
