@@ -3,7 +3,7 @@
 **Problem.** On AMD family 25, which has no AVX-512, seven runs in turn of `wide-time` (seed 74, eight cores) took 142.5, 132.9, 132.1, 134.0, 138.0, 134.9 and 138.8 CPU s with 0.8.0.
 `82025159` took 144.3, 139.5, 149.6, 142.7, 147.7, 148.0 and 144.2, which is 7% more. `4733ff5c` was like it. On Zen 5 under `-XX:UseAVX=2` it was about 199 against 215.
 
-**No loop had become much slower. More code ran before the JVM had optimised it.**
+**No loop had become much slower. More code ran before the JVM had optimised it. The cold job is level with 0.8.0's again, but not clearly cheaper, and the goal of 1.2 times the rows is missed.**
 
 ## Method
 
@@ -22,7 +22,7 @@ The profiles are `perf`'s. The JVM keeps the quick compiler's profiling code in 
 | The kernel | 15.5 | 16.0 |
 
 The job has about 60,000 files, and a method needed 60,000 calls to be optimised. So whatever runs once a file stayed in code whose counters all threads share, and this version does more for each file:
-it keeps sums by shard and by tenant, the extent of the keys, and warnings. `Dictionary.findStarts` spent 1.4 s there too, against none in 0.8.0, since the training no longer had it optimised.
+it keeps sums by shard and by tenant, the extent of the keys, and warnings. `Dictionary.findStarts` spent 1.4 s there too, against none in 0.8.0, because it went through profiling at run time, probably since the training no longer made it hot.
 The new safety checks that run for each row are cheap: the extent of the keys takes 0.25 s, and their second fingerprints about as much.
 
 **A wrong guess.** A first profile on a busy machine had blamed the clearing of pages, and so the buffers from `malloc`. On the quiet one that was 0.17 s against 0.20.
@@ -47,3 +47,27 @@ Each figure is one run's CPU time over that of the unchanged build beside it.
 | The parallel collector; the serial one; a young generation of 96 MB | 1.037; 1.039; 1.007 | | | No |
 | No safepoints in counted loops; less unrolling; earlier notifications | 1.008; 1.009; 1.002 | | | No |
 | Reflection by method handles; no profiles of types; no stored profiles | 1.011; 1.027; 1.046 | | | No |
+
+With both kept changes (`d56647f3`), two rounds on seed 75 took 183.9 and 179.9 s, against 184.0 and 183.2 for 0.8.0. The same build took 188.8 and 186.4 with the old threshold, and 183.5 and 182.0 with the JVM's own 5,000.
+The quick compiler's code fell to 12.2 s, and the optimising compiler rose to 9.1 s from 0.8.0's 6.0. In that profiled round the new build was 0.7% dearer than 0.8.0.
+
+**A job of 1,000 rows is still dearer,** with 8.3 s against 7.1. It loads 9,600 classes against 9,000, and no single method stands out. The lower threshold explains about 0.2 s.
+
+## The series of the manual
+
+`f2a0e005` and 0.8.0 ran three times in turn on seed 91, with every answer checked. The VM was of family 25, model 1, with `avx2`, `bmi2`, `sha_ni`, `vaes` and `vpclmulqdq`. Two workloads ran at a time, on 8 cores each.
+
+| CPU seconds, as median (range) | 0.8.0 | `f2a0e005` | Ratio | Lead | Its goal |
+|---|---|---|---|---|---|
+| `wide` | 150.6 (148.2–151.0) | 147.4 (145.0–154.5) | 0.98 | 1.15 | 1.4 |
+| `wide-time` | 151.3 (145.9–151.6) | 146.8 (146.6–155.7) | 0.97 | 1.40 | 1.6 |
+| `nested` | 88.0 (85.2–90.2) | 86.1 (81.4–89.5) | 0.98 | 0.88 | 1.1 |
+| `columns` | 77.7 (72.9–86.9) | 75.5 (73.6–75.7) | 0.97 | 0.84 | 1.0 |
+| `pages` | 58.7 (53.4–60.2) | 57.6 (50.1–58.9) | 0.98 | 0.48 | 0.6 |
+| `tiny` | 98.1 (86.9–101.0) | 92.3 (90.0–94.5) | 0.94 | 2.35 | |
+| `counters` | 62.8 (60.4–64.6) | 60.7 (59.7–68.4) | 0.97 | 1.13 | |
+| `blobs` | 30.5 (29.2–31.0) | 30.9 (30.5–32.9) | 1.01 | 0.37 | |
+| `wide` on a warm worker over TLS | 142.7 (138.2–143.6) | 144.1 (142.8–147.4) | 1.01 | | |
+
+All ranges overlap, so **no gain is claimed, and every goal for a lead is missed.** The manual's warm figure rose from 274,000 rows to 333,000 only because this machine was quieter.
+The new worker's first job took 169.6 s against 161.9. `tiny` peaked at 2.6 GB against 1.3, and we have not looked for the cause. No quiet machine with AVX-512 was at hand.

@@ -72,4 +72,4 @@ A quiet machine timed `wide-time` (seed 73, 48 million rows, eight cores) on AMD
 The medians are 157.2 and 156.7, so there is no difference that this machine can show.
 
 `23bacce8` ran three times in turn with 0.8.0, on seed 74 and a machine without AVX-512 whose host was busy from the second pair on. 0.8.0 took 138.1, 208.0 and 217.1 CPU s, and the new build 145.2, 240.7 and 193.6.
-That shows no gain. The one quiet pair has the new build 5% slower, which a longer series must confirm or clear.
+That shows no gain. The one quiet pair has the new build 5% slower, which [a longer series confirmed](cold-job-regression.md).
