@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.certificate.ActRecord;
@@ -140,11 +142,11 @@ public final class FormerWithdrawals {
         boolean erasedSince =
                 lastPlaceIn(shard, act -> isErasure(act) && (judged == null || placeOf(act.id()) < placeOf(judged)))
                         > place;
-        if (withdrawnIn(withdrawal, shard, releases).findAny().isEmpty()
-                || (!erasedSince && records.stream().noneMatch(record -> mayBeFormerTopUp(record, withdrawal)))) {
+        if (!erasedSince && records.stream().noneMatch(record -> mayBeFormerTopUp(record, withdrawal))) {
             return Need.NOTHING;
         }
-        return standingAmong(acts.subList(0, place))
+        return withdrawnIn(withdrawal, shard, releases)
+                .flatMap(id -> overtaking(id, place))
                 .filter(act -> custody.erasure(act.id()) == null)
                 .filter(act -> mayHaveReached(act.id(), shard, releases, withdrawal))
                 .map(this::needFor)
@@ -152,17 +154,33 @@ public final class FormerWithdrawals {
                 .orElse(Need.NOTHING);
     }
 
+    /**
+     * The erasures whose rows a remainder of the withdrawn one may have. It lacks those of each earlier one, unless that had lost its
+     * values. Such a one ends only by a repeat, which is a later erasure, or by a retirement.
+     */
+    private Stream<ActRecord> overtaking(String withdrawn, int withdrawal) {
+        int announced = placeOf(withdrawn);
+        Set<String> retired = retirementsSince(announced + 1)
+                .flatMap(act -> act.obligations().stream())
+                .collect(Collectors.toSet());
+        return standingAmong(acts.subList(0, withdrawal))
+                .filter(act -> placeOf(act.id()) > announced || retired.contains(act.id()));
+    }
+
+    private Stream<ActRecord> retirementsSince(int place) {
+        return acts.subList(place, acts.size()).stream()
+                .filter(act -> act.act().equals("retire"))
+                .filter(act ->
+                        erasuresAmong(act.obligations(), custody).findAny().isPresent());
+    }
+
     /** Since ledger format 12, a shard with unlisted rows takes a top-up only after an act has retired them. */
     private boolean mayBeFormerTopUp(Provable record, ActRecord withdrawal) {
         if (TopUpRule.partsOf(record) == null || custody.isOutdated(record)) {
             return false;
         }
-        ActRecord retirement = acts.subList(placeOf(withdrawal.id()), acts.size()).stream()
-                .filter(act -> act.act().equals("retire"))
-                .filter(act ->
-                        erasuresAmong(act.obligations(), custody).findAny().isPresent())
-                .findFirst()
-                .orElse(null);
+        ActRecord retirement =
+                retirementsSince(placeOf(withdrawal.id())).findFirst().orElse(null);
         if (!(record instanceof Obligation owed) || owed.certificate() == null) {
             return retirement == null;
         }

@@ -29,6 +29,16 @@ final class FormerWithdrawalStories {
                 site.gate(true, null);
                 site.delete("source");
             });
+            stories.tell("erased-before", true, site -> {
+                site.erase(2);
+                String mistaken = site.erase(1);
+                site.delete("archive/2-");
+                site.audit();
+                site.withdraw(mistaken);
+                site.erase(5);
+                site.delete("archive/5-");
+                site.audit();
+            });
             stories.tell("nested-shelved", true, site -> {
                 FormerErasures.nested(site);
                 site.put("archive", 2);

@@ -126,6 +126,14 @@ class FormerWithdrawalsTest {
         passesOnlyWithoutTheErasedTenant();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anErasureFromBeforeTheWithdrawnOneNeedsNoAcceptance(boolean bundled) throws IOException {
+        open("0.8.0/erased-before", bundled);
+
+        passesOnlyWithoutTheErasedTenant();
+    }
+
     @Test
     void todaysErasuresNeedNoAcceptanceOnceTheyAreShelved() throws IOException {
         open("second-of-format-12/withdrawn-upgraded", false);
