@@ -84,3 +84,41 @@ The cluster was held for 51 minutes, and cost 226 core-hours.
 **The question.** The killed run missed its goal by a tail of 54 s and a drill-down that was 46 s slower, in a job of 375 s. A lost source chunk already passes the archive's in the queue, so that guess was wrong: it is only long, and starts again.
 If those are costs at the end of a job, a longer one should come closer to the 5% of CPU time that the deaths cost. **Does a job of nearly twice the length stay within 15% without SIGTERM, and does the final code still take it to its releases?**
 The same 32 workers are the smallest cluster with full chunks, and their disks hold the scratch of 45 billion rows.
+
+`fbaaf406` ran once in each setting, on AMD family 25 with AVX-512, with 44.9 billion rows a side in 34 shards. Both runs named exactly the 28,556 damaged keys.
+
+| | Undisturbed | Lives of 600 s, killed |
+|---|---|---|
+| **The job, in seconds** | **659.5** | **726.2 (1.10)** |
+| Workers replaced | 0 | 25 |
+| The last scan; check of keys; join | 623; 511; 654 | 682; 591; 718 |
+| Workers' CPU seconds | 116,389 | 121,912 |
+| Cores waiting for a task | 4% | 6% |
+| Scratch, bytes a row | 11.4 | 12.3 |
+
+**The deaths cost 10%, but the seed was kind.** Lives of 600 s would give 39 deaths in that time, and this seed, which the shorter runs had too, gave 25. So the workers really lived 930 s on average.
+If the cost grows with the deaths, the goal's lives cost 15 to 16%, which is its very limit. The guess held: the checks of keys now ended well before the scans, and the drill-down took 29 s against 28.
+Half of the 67 s is work done again, and the rest is waiting for new processes and the hosts' stolen time.
+
+After the undisturbed run's repair, `verify` took 26 s, the 34 certificates 29 s, one `check` 10 s, and the release of 1,370,624 files 109 s.
+**The audit after that did not end, because we had sized the disks for `verify` alone.** One machine's part of the work store filled up, and the audit waited, as it should. We stopped it after ten minutes.
+The cluster was held for 41 minutes and cost 181 core-hours, of which that wait wasted about 45.
+
+## The estimate for 2 trillion rows
+
+The target is 44.5 times the undisturbed run, on 8 times its workers.
+
+| Step | Basis | Minutes |
+|---|---|---|
+| The workers' computing | 1,440 CPU hours, on 2,048 cores that are 98% busy, as they were in the scans | 43.0 |
+| Waiting for the first scans, and for the last | An estimate. This run lost about 15 s. | 1.0 |
+| Comparing | Simulated | 0.2 |
+| Naming 1,000 bad rows in every shard | 850,000 requests to [one prefix](where-the-time-goes.md#the-later-verdicts-traced) | 2.6 |
+| Listing again | Simulated | 0.5 |
+| **In all** | | **47.3** |
+
+**That misses the target of 45 minutes.** The earlier estimate of 40 came from ten workers that made 460,000 rows a CPU second, and these made 386,000. The machines differ: on this family, 0.8.0's reader made [370,000](where-the-time-goes.md#after-the-cures-on-32-workers).
+The 253 workers of family 26 made 441,000, which gives 42 minutes.
+
+Everything but the rate is extrapolated. No run had more than a tenth of the rows, shards of over 1.3 billion rows, or Amazon's S3. The estimate also gives the workers the quarter of their cores that the test's stores and tunnels took.
+Releasing all shards would take 10 minutes if it spreads over the workers, and 80 if the one client limits it. We have not found out which.
