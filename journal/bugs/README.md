@@ -34,6 +34,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [`delete-released LIST --dry-run` deleted the files](delete-released-ignores-its-options.md)
 - [Doubts of 0.7.0 only warned, and stopped no other job's gate](doubted-rows-count-as-proved.md)
 - [A job that dropped `unique: false` passed twins of owed rows](dropped-unique-setting-frees-twins.md)
+- [Sound states of the formats 8 to 11 had a shard refused](earlier-erasure-doubted.md) (**left open**)
 - [An interrupt in a command's first moments was lost](early-interrupt-is-lost.md)
 - [An export that died before the first file of a batch passed](empty-batch-passes.md)
 - [`delete-released` took an object that was written again with equal bytes](equal-object-written-again-is-deleted.md)

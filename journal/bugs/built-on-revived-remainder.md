@@ -11,7 +11,7 @@
 
 **Cause.** The search asked only whether the archive had the very rows of a revived remainder. A record that was made of one counted as sound.
 
-**Fix.** The acts show the order: a closed erasure, a withdrawal that is not `sparing`, and then an erasure or a top-up by an earlier build. `FormerWithdrawals.builtUpon` then looks for the closed erasure's list, or asks for `erase --gone --shards` if it has none.
+**Fix.** The acts show the order: the erasure that is withdrawn later, one that closes, the withdrawal, which is not `sparing`, and then an erasure or a top-up by an earlier build. `FormerWithdrawals.builtUpon` then looks for the closed erasure's list, or asks for `erase --gone --shards` if it has none.
 Today's erasures refuse such an archive, so they must not count. In a ledger with such a withdrawal they are marked `sparing`, and the first of them is never shelved.
 Today's top-ups need the unlisted rows to be retired first, so only those before that act count.
 
@@ -19,5 +19,7 @@ Today's top-ups need the unlisted rows to be retired first, so only those before
 So a shard needs an acceptance if such a withdrawal has reached it, and an erasure that was announced meanwhile does not name it.
 
 **Cost.** The acts say neither when an erasure closed nor whether rows came back. So sound shards with these orders need one acceptance too, including those of 0.8.0.
+
+The first form of this fix also counted erasures from before the withdrawn one, and [refused ordinary states](earlier-erasure-doubted.md).
 
 **Test.** `FormerWithdrawalsTest`, on what the three builds wrote. Six of its eight new states passed wrongly as they were saved, and `half-done` did once its rows were put back.
