@@ -118,7 +118,7 @@ The model that mended the product was asked to read these.
 | A recovery vouched for no node. | It vouches for each that asks, as the manual says. | A node without a lost peer's mark has asked since 0.8.0, so these faults had not been run since. |
 | A follower came back once the others had taken two snapshots. | They must also have dropped the entries that it lacks. | Snapshots now come sooner than purges. The follower was open again 4 s after it listened, and no snapshot was seen. |
 | Only a `withdraw` explained the void of advice that named an ended obligation. | A custodian's `retire` of that very obligation does too. | The product's reason named it. |
-| A refusal for another table's file that changed under the gate was a violation. | The client waives, and that table must have been changed by then. | The refusal has a cause. Its advice is a known issue. |
+| A refusal for another table's file that changed under the gate was a violation. | It is one again, unless it is `try-again`. | For a while the client waived it. That changed the checker where the product was wrong, so [the product was mended](bugs/changed-file-advises-a-waiver.md) and the excuse taken out. |
 
 ### Three bugs planted in the product
 

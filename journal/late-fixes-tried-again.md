@@ -31,3 +31,14 @@ Yet another tester (a model) read the fixes above, and the one for migrations. E
 | [Misplaced tenants](bugs/advice-names-one-misplaced-value.md) | Two tenants lay in two wrong folders. | The advice covered both. |
 | [Erasures that are given up](bugs/given-up-erasures-keep-threads.md) | The only worker was paused, three erasures were killed, and a fourth waited among them. | Only the fourth was recorded, and the next run was not held up. Threads were not counted. |
 | [A forgotten job's command](bugs/forgotten-job-strands-a-listing.md) | It was only read, and its test was run. | No fault was found. |
+
+## Trying the last two fixes
+
+A further tester (a model) ran the real program once for each trial, on tiny Parquet files.
+
+| Subject | Trial | Outcome |
+|---|---|---|
+| [An export without rows](bugs/empty-export-is-no-top-up.md) | The archive had lost a row, had an altered one, or had lost a file before a second such export. | Each was refused. The repaired archive passed. |
+| The same, during an erasure | The erasure was half done, with and without another loss. After it had closed, an erased row came back. | Only the sound archives passed, and a later audit found a loss. |
+| The same, after a wipe of the work store | The wipe came before the first such export, or between two. A released file was also emptied. | No loss passed. A sound first export was refused, as the fix says, and the known issues now say so too. A sound second one passed. |
+| A restored job's archive at the gate's own pin | It was only read, and its test was run. | No fault was found. The pin only says where the workers must find the folder, and the proof there comes on top of the one at the old home. |

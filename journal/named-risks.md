@@ -50,3 +50,6 @@ A waiver that named both, while only one was gone, recorded only that one. The l
 At first a reason alone still answered a shared copy: `--waive "the trial job is gone"` released rows whose only copy another job owed. Such a waiver speaks of what a job does not compare, so this risk now needs its name.
 
 One limit was found by reading. An act has one list of risks and one of obligations, so an obligation that it names for one risk is also excused from another that it names for the same job, under that verdict.
+A tester (a model) then showed it through the gate, in `KeysAndReplicasTest.rowsThatAWaiverNamesForASilentSourceStillHaveALastCopy`. One waiver named a job's silent source, which concerned both of its obligations, and its last copy, which concerned one.
+When the other's file was lost too, a plain `check` of that verdict passed. The operator must have accepted `last-copy:` of that very job, and a repeat of the waiving command would pass too, but nobody is told of the second loss.
+It stays open. The cure is a list of obligations for each risk, which is a new field of the signed act. Distrusting every act with two risks would need no field, but the gate could then never record such a waiver as sufficient.

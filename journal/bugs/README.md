@@ -401,6 +401,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A migration lost a column that had moved into folder names](chain-misses-column-moved-to-folder.md)
 - [A bind mount hid that a source was an archive](chain-through-bind-mount.md)
 - [A damaged archive counted as whole](chain-trusts-damaged-archive.md)
+- [A file that changed under a gate was taken for a last copy](changed-file-advises-a-waiver.md) (**left open**)
 - [After a wipe, an audit passed a renamed source that had also changed](changed-renamed-source-passes-audit.md) (**left open**)
 - [A source that went after a check protected no column](check-then-migration-drops-column.md)
 - [After a check, a job with swapped sides released the other copy](check-then-swapped-job-releases.md)
@@ -453,6 +454,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A leader that may list the archive, but not ask when it expires](leader-may-not-ask-about-expiry.md)
 - [A live archive's gate said `try-again` for ever once scratch was lost](live-gate-stuck-after-scratch-loss.md)
 - [A migrated archive was refused at its old path](migrated-archive-at-old-path.md)
+- [The gate counted an abandoned copy of migrated rows](migrated-rows-stay-behind.md) (**left open**)
 - [A misplaced row voided another shard's MISMATCH](misplaced-row-voids-a-list.md)
 - [A moved archive was taken for its source](moved-archive-taken-for-source.md)
 - [A renamed archive of hard links was taken for released files](moved-linked-archive-refused.md)

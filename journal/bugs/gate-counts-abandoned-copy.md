@@ -16,7 +16,7 @@ A sound migration of the new archive also left the home at the old copy, where l
 | **Prove the rows in both archives until a run has found them in the new one** | Chosen. It stores nothing, and only adds a condition. |
 
 **Fix.** `MoveRule.staysBehind` finds such obligations, and `Owing` gives each the job's present archive as a further home. Every proof apart from a source then needs both, as does the advice that a row may be removed.
-A migration of either archive moves the home. An obligation that a release has moved into another job's archive needs no second proof.
+A migration of either archive moves the home. An obligation that a release has moved into another job's archive needs no second proof, [until that job moves](migrated-rows-stay-behind.md).
 
 **Cost.** Until a run has found the rows, each gate that relies on them reads the new archive. If that lacks them, or its path is mistyped, the gate refuses and names it.
 

@@ -12,10 +12,6 @@ REASON = "the source is another table"
 # The column that only one table has.
 OWN_COLUMN = r"number_(\w+)"
 BLANK_OF_A_WIDE_JOB = r"may have lost a release of shard \d+ of the job ((?:ballast|wide)-\d+) "
-# A gate asks a store when another table's files expire. The careless operator's jobs add a word to their table's name.
-CHANGED_UNDER_A_GATE = (
-    r"last lasting copy of the rows of .* of the job ([\w-]*\d)[a-z-]*\).* changed or removed since it was"
-)
 EVERY_TABLE = "*"
 
 Period = tuple[float, float]
@@ -26,8 +22,6 @@ def is_called_for(entry: Json, refusal: str | None) -> bool:
     found = re.search(rf"may hold the last (?:lasting )?copy of (?:the|its) column {OWN_COLUMN}", refusal or "")
     if found:
         entry["waivedFor"] = _tables(found[0])[0]
-    elif found := re.search(CHANGED_UNDER_A_GATE, refusal or ""):
-        entry["waivedFor"] = found[1]
     elif found := re.search(BLANK_OF_A_WIDE_JOB, refusal or ""):
         entry["waivedFor"] = found[1]
         entry["waivedBlank"] = True

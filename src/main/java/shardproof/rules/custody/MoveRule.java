@@ -3,6 +3,7 @@ package shardproof.rules.custody;
 import com.google.common.base.Suppliers;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -46,6 +47,26 @@ public final class MoveRule {
     public static Predicate<Obligation> staysBehind(Job job, Home archive, List<Custody> custodies) {
         Predicate<Obligation> released = hasLeft(job, custodies);
         return owed -> !archive.holds(owed.home()) && (isWhereVerified(owed) || !released.test(owed));
+    }
+
+    /**
+     * For rows that have {@link #hasLeft left} their own job's archive, the same holds of the job that took them in.
+     * Its own obligations may have ended, and no run of it moves another job's home.
+     *
+     * @return that job's present {@code archive}, read under the owed names; empty unless it has released rows into their home and left it since
+     */
+    public static Optional<Home> nextHome(LastCopyRule.Owed owed, Job other, Home archive, Custody custody) {
+        Home home = owed.obligation().home();
+        return other.name().equals(owed.obligation().job()) || archive.holds(home)
+                ? Optional.empty()
+                : custody.obligations().reversed().stream()
+                        .filter(release -> release.kind() == Obligation.Kind.RELEASE)
+                        .map(Obligation::terms)
+                        .distinct()
+                        .filter(terms -> Home.of(terms, null).holds(home))
+                        .findFirst()
+                        .map(terms ->
+                                LastCopyRule.of(other, terms.archiveSettings()).newHome(owed, archive));
     }
 
     /** Whether no release can have moved its rows. */

@@ -10,7 +10,7 @@ import shardproof.common.Refusal;
  * @param subject the job of a last or shared copy, the folder of a silent source, and otherwise empty
  * @param obligations those that a waiver has to name
  * @param columns those that they could lose
- * @param refusal it advises {@code --waive REASON}, after which the {@link WaiverScope} puts the names of the risks
+ * @param refusal it advises {@code --waive REASON}, after which the {@link WaiverScope} puts the names of the risks, or else another try
  */
 public record Risk(
         Kind kind, String subject, Collection<Obligation> obligations, List<String> columns, Refusal refusal) {

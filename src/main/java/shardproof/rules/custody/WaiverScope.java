@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.job.ShardSet;
 
@@ -49,13 +50,14 @@ public final class WaiverScope {
         return List.copyOf(risks.get(shard));
     }
 
-    /** Null if the waiver answers all of the shard's risks. A refusal tells of them all. */
+    /** Null if the waiver answers all of the shard's risks. A refusal tells of them all, unless it only asks for another try. */
     public @Nullable Refusal refusal(int shard) {
         List<Risk> all = risksOf(shard);
         return all.stream()
                 .filter(risk -> !answers(risk))
                 .findFirst()
-                .map(first -> complete(first.refusal(), all))
+                .map(Risk::refusal)
+                .map(first -> first.code() == Code.TRY_AGAIN ? first : complete(first, all))
                 .orElse(null);
     }
 

@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.control.runtime.Futures;
 import shardproof.control.tasks.ManifestInspector;
 import shardproof.control.tasks.Session;
@@ -28,6 +30,7 @@ import shardproof.store.Stores;
 import shardproof.task.ManifestResult;
 import shardproof.task.ManifestTask;
 import shardproof.task.ProbeTask;
+import shardproof.task.Result;
 
 /**
  * Asks a home's store whether the files that prove some obligations will last for as long as their rows are owed.
@@ -42,7 +45,7 @@ record HomeExpiry(Session session, Home home, Predicate<Obligation> relied) {
     record Held(ListedFiles files, Prover.Proof proof) {}
 
     /** By id, why an obligation's files may not last. A store that does not tell is such a reason. */
-    CompletableFuture<Map<String, String>> doubts(Map<Obligation, Held> found, Function<Obligation, Lifetime> owed) {
+    CompletableFuture<Map<String, Refusal>> doubts(Map<Obligation, Held> found, Function<Obligation, Lifetime> owed) {
         Map<List<?>, Map<Obligation, Held>> byFiles = new LinkedHashMap<>();
         found.forEach((obligation, held) -> byFiles.computeIfAbsent(
                         Arrays.asList(
@@ -52,16 +55,18 @@ record HomeExpiry(Session session, Home home, Predicate<Obligation> relied) {
                                 held.proof().pages()),
                         _ -> new LinkedHashMap<>())
                 .put(obligation, held));
-        Map<String, String> doubts = new TreeMap<>();
+        Map<String, Refusal> doubts = new TreeMap<>();
         return Futures.each(byFiles.values(), group -> {
                     List<Held> all = List.copyOf(group.values());
                     if (!showsLifetimes(all.getFirst().files())) {
                         group.keySet()
                                 .forEach(obligation -> doubts.put(
                                         obligation.id(),
-                                        "the store of " + home.folder()
-                                                + " is not known to show every lifetime, and their job does not assume "
-                                                + Assumption.VISIBLE_EXPIRY));
+                                        new Refusal(
+                                                Code.ARCHIVE_EXPIRES,
+                                                "the store of " + home.folder()
+                                                        + " is not known to show every lifetime, and their job does not assume "
+                                                        + Assumption.VISIBLE_EXPIRY)));
                         return Futures.done();
                     }
                     return ask(all, group.keySet().stream().anyMatch(relied))
@@ -104,10 +109,21 @@ record HomeExpiry(Session session, Home home, Predicate<Obligation> relied) {
                 files.look(), new ProbeTask.Expiry(name, shards, 0, parts, false, archive, eachFile), true));
     }
 
-    private static Optional<String> doubt(ExpiryDates dates, int shard, Lifetime owed) {
+    private static Optional<Refusal> doubt(ExpiryDates dates, int shard, Lifetime owed) {
         return Optional.ofNullable(dates.first().get(shard))
                 .filter(file -> !owed.allowsDeletionOn(file.day()))
-                .map(file -> "the store will delete " + file.path() + " on " + file.day())
-                .or(() -> dates.untold().stream().findFirst().map(ExpiryDates::describe));
+                .map(file ->
+                        new Refusal(Code.ARCHIVE_EXPIRES, "the store will delete " + file.path() + " on " + file.day()))
+                .or(() -> dates.untold().stream().findFirst().map(HomeExpiry::ofSilence));
+    }
+
+    /** A file that has changed since the listing says nothing against the home, and the next listing has its successor. */
+    private static Refusal ofSilence(Result.Trouble untold) {
+        String why = ExpiryDates.describe(untold);
+        return untold instanceof Result.Refused refused
+                        && refused.refusals().getFirst().code() == Code.FILE_CHANGED
+                ? new Refusal(
+                        Code.TRY_AGAIN, "an archive that owes rows changed during this check (" + why + "); try again")
+                : new Refusal(Code.ARCHIVE_EXPIRES, why);
     }
 }

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -19,6 +20,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.control.runtime.Futures;
 import shardproof.control.tasks.SecondLook;
 import shardproof.control.tasks.Session;
@@ -86,8 +89,13 @@ public final class HomeProofs {
      * @param lasting those that a home keeps for as long as they are owed
      * @param fleeting for the others, why it may not
      */
-    public record AtHomes(Set<String> lasting, Map<String, String> fleeting) {
+    public record AtHomes(Set<String> lasting, Map<String, Refusal> fleeting) {
         public static final AtHomes NONE = new AtHomes(Set.of(), Map.of());
+
+        /** The refusal for an obligation of which it is only unknown whether it lasts, since a file changed under the question. */
+        public Optional<Refusal> callToRepeat(Obligation owed) {
+            return Optional.ofNullable(fleeting.get(owed.id())).filter(why -> why.code() == Code.TRY_AGAIN);
+        }
     }
 
     /**
@@ -98,7 +106,7 @@ public final class HomeProofs {
      */
     public CompletableFuture<AtHomes> proved(Collection<Obligation> owed, Predicate<Obligation> relied) {
         Set<String> proved = new TreeSet<>();
-        Map<String, String> fleeting = new TreeMap<>();
+        Map<String, Refusal> fleeting = new TreeMap<>();
         return Futures.each(
                         Multimaps.index(owed, Obligation::job).asMap().values(),
                         ofJob -> prove(ofJob, relied, proved, fleeting)
@@ -111,7 +119,7 @@ public final class HomeProofs {
             Collection<Obligation> owed,
             Predicate<Obligation> relied,
             Set<String> proved,
-            Map<String, String> fleeting) {
+            Map<String, Refusal> fleeting) {
         Map<Home, Map<Obligation, List<Provable>>> byHome = new LinkedHashMap<>();
         for (Obligation obligation : owed) {
             for (Provable record : atPresentHomes(obligation)) {
@@ -132,23 +140,27 @@ public final class HomeProofs {
             Collection<Obligation> owed,
             Predicate<Obligation> relied,
             Set<String> proved,
-            Map<String, String> fleeting) {
+            Map<String, Refusal> fleeting) {
         List<Obligation> behind = owed.stream()
                 .filter(each -> nextHomes.containsKey(each.id()) && proved.contains(each.id()))
                 .toList();
-        if (behind.isEmpty()) {
-            return Futures.done();
-        }
         behind.forEach(each -> proved.remove(each.id()));
-        Home named = Objects.requireNonNull(nextHomes.get(behind.getFirst().id()));
-        // A job that was only restored has pinned no folder. The workers still have to find this one at the place given
-        // here.
-        Home next = named.place() != null
+        return Futures.each(
+                        Multimaps.index(behind, each -> pinnedNextHome(each.id()))
+                                .asMap()
+                                .entrySet(),
+                        next -> search(next.getKey(), Maps.toMap(next.getValue(), this::lineage), false)
+                                .thenCompose(found -> sort(next.getKey(), found, relied, proved, fleeting)))
+                .thenRun(() -> {});
+    }
+
+    /** A job that was only restored has pinned no folder. The workers still have to find it at the gate's own pin. */
+    private Home pinnedNextHome(String id) {
+        Home named = Objects.requireNonNull(nextHomes.get(id));
+        return named.place() != null
                 ? named
                 : new Home(
                         named.path(), named.settings(), session.state().pins().get(named.folder()), null);
-        return search(next, Maps.toMap(behind, this::lineage), false)
-                .thenCompose(found -> sort(next, found, relied, proved, fleeting));
     }
 
     /** Adds what was found to {@code proved} if it will last, and otherwise to {@code fleeting}. */
@@ -157,7 +169,7 @@ public final class HomeProofs {
             Map<Obligation, HomeExpiry.Held> found,
             Predicate<Obligation> relied,
             Set<String> proved,
-            Map<String, String> fleeting) {
+            Map<String, Refusal> fleeting) {
         return doubts(home, found, relied).thenAccept(doubts -> {
             fleeting.putAll(doubts);
             found.keySet().stream()
@@ -175,7 +187,7 @@ public final class HomeProofs {
     }
 
     /** By id, why the files that gave these proofs may go while their rows are owed. */
-    private CompletableFuture<Map<String, String>> doubts(
+    private CompletableFuture<Map<String, Refusal>> doubts(
             Home home, Map<Obligation, HomeExpiry.Held> found, Predicate<Obligation> relied) {
         return new HomeExpiry(session, home, relied).doubts(found, obligation -> {
             JobState owner = jobs.get(obligation.job());

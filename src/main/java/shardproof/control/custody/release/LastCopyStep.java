@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import shardproof.common.Refusal;
+import shardproof.control.custody.proof.HomeProofs.AtHomes;
 import shardproof.control.runtime.Futures;
 import shardproof.control.tasks.Session;
 import shardproof.job.Job;
@@ -43,9 +44,6 @@ final class LastCopyStep {
     private final Session session;
     private final HomeMoves moves;
     private final Map<CustodyTask.FindTraits, CompletableFuture<CustodyResult.Traits>> traits = new HashMap<>();
-
-    /** By id, why an obligation's rows may not last at its home. */
-    private final Map<String, String> fleeting = new HashMap<>();
 
     private final Set<String> foundAtHome = new HashSet<>();
 
@@ -182,23 +180,24 @@ final class LastCopyStep {
                 .thenCompose(found -> {
                     Set<String> proved = found.lasting();
                     foundAtHome.addAll(proved);
-                    fleeting.putAll(found.fleeting());
                     // Files may always have lacked an optional column, or have another unit by now. Then the new
                     // archive has all that was owed.
                     List<Owed> copied = open.stream()
                             .filter(alike -> rule.mayHoldCopy(alike.first()))
                             .flatMap(alike -> unproved(alike, proved).stream().map(alike::each))
                             .toList();
-                    return moves.find(owing, rule, copied).thenApply(moved -> Sets.union(proved, moved.keySet()));
+                    return moves.find(owing, rule, copied)
+                            .thenApply(moved -> new AtHomes(Sets.union(proved, moved.keySet()), found.fleeting()));
                 })
-                .thenAccept(proved -> {
+                .thenAccept(found -> {
                     IdentityHashMap<Alike, List<Obligation>> unproved = new IdentityHashMap<>();
                     questions.forEach(question -> question.open()
                             .forEach(alike -> putAtRisk(
                                     owing,
                                     question,
                                     alike,
-                                    unproved.computeIfAbsent(alike, _ -> unproved(alike, proved)))));
+                                    unproved.computeIfAbsent(alike, _ -> unproved(alike, found.lasting())),
+                                    found)));
                 });
     }
 
@@ -206,19 +205,20 @@ final class LastCopyStep {
         return alike.all().stream().filter(owed -> !proved.contains(owed.id())).toList();
     }
 
-    private void putAtRisk(Owing owing, Question question, Alike alike, List<Obligation> unproved) {
+    private void putAtRisk(Owing owing, Question question, Alike alike, List<Obligation> unproved, AtHomes found) {
         Obligation named =
                 unproved.stream().filter(question.concerns()).findFirst().orElse(null);
         if (named == null) {
             return;
         }
-        Refusal plain = question.rule().refusal(alike.each(named), fleeting.get(named.id()));
+        Refusal fleeting = found.fleeting().get(named.id());
+        Refusal plain = question.rule().refusal(alike.each(named), fleeting == null ? null : fleeting.reason());
         String doubt = owing.doubtOf(named)
                 .map(act -> ". Audit that job first: " + act.finding())
                 .orElse("");
         String move = owing.ownHomes(named).stream()
                 .skip(1)
-                .map(next -> "the job " + named.job() + " has moved its archive to " + next.folder() + ", and ")
+                .map(next -> "the archive of the job " + named.job() + " has moved to " + next.folder() + ", and ")
                 .collect(Collectors.joining());
         candidates.waiver.add(
                 question.shard(),
@@ -227,6 +227,6 @@ final class LastCopyStep {
                         named.job(),
                         Collections2.filter(unproved, question.concerns()::test),
                         question.rule().lostColumns(alike.first()),
-                        plain.withReason(move + plain.reason() + doubt)));
+                        found.callToRepeat(named).orElseGet(() -> plain.withReason(move + plain.reason() + doubt))));
     }
 }

@@ -33,6 +33,7 @@ import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.DoubtfulAct;
 import shardproof.rules.custody.GoneRule;
 import shardproof.rules.custody.Home;
+import shardproof.rules.custody.LastCopyRule;
 import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.Obligation;
@@ -47,7 +48,7 @@ public final class Owing {
     private final List<Custody> custodies;
     private final Map<String, Job> jobs = new HashMap<>();
 
-    /** By the id of each open obligation that {@link MoveRule#staysBehind}, the archive that its job names now. */
+    /** By the id of each open obligation that {@link MoveRule#staysBehind}, the archive that its job names now, or its {@link MoveRule#nextHome}. */
     private final Map<String, Home> nextHomes = new HashMap<>();
 
     private final IdentityHashMap<Custody, List<DoubtfulAct>> doubts = new IdentityHashMap<>();
@@ -61,6 +62,25 @@ public final class Owing {
                     .filter(MoveRule.staysBehind(state.job(), archive, custodies))
                     .forEach(owed -> nextHomes.put(owed.id(), archive));
         }
+        Map<List<?>, Optional<Home>> ofAlike = new HashMap<>();
+        for (JobState state : ledger.states()) {
+            state.custody().open().stream()
+                    .filter(MoveRule.hasLeft(state.job(), custodies))
+                    .forEach(owed -> ofAlike.computeIfAbsent(
+                                    List.of(
+                                            owed.job(),
+                                            owed.terms(),
+                                            owed.home().withNode(null)),
+                                    _ -> nextHomeOfMigrated(owed, ledger))
+                            .ifPresent(next -> nextHomes.putIfAbsent(owed.id(), next)));
+        }
+    }
+
+    private Optional<Home> nextHomeOfMigrated(Obligation migrated, Ledger ledger) {
+        var owed = new LastCopyRule.Owed(migrated, List.of(migrated.home()), lifetime(migrated));
+        return ledger.states().stream()
+                .flatMap(other -> MoveRule.nextHome(owed, other.job(), other.home(null), other.custody()).stream())
+                .findFirst();
     }
 
     /** Whatever their states. */

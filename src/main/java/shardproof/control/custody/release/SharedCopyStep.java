@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import shardproof.control.custody.proof.HomeProofs.AtHomes;
 import shardproof.control.runtime.Futures;
 import shardproof.control.tasks.Session;
 import shardproof.job.Locations;
@@ -87,12 +88,13 @@ final class SharedCopyStep {
                                         .filter(owed ->
                                                 untested.contains(owed.id()) && !foundAtHome.contains(owed.id()))
                                         .filter(waived.negate())
-                                        .toList());
+                                        .toList(),
+                                found);
                     }
                 });
     }
 
-    private void object(int shard, List<Obligation> unproved) {
+    private void object(int shard, List<Obligation> unproved, AtHomes found) {
         Multimaps.asMap(Multimaps.index(unproved, Obligation::job))
                 .forEach((job, owed) -> candidates.waiver.add(
                         shard,
@@ -101,7 +103,8 @@ final class SharedCopyStep {
                                 job,
                                 owed,
                                 Column.names(session.job.columns()),
-                                SharedCopyRule.ofUnproved(owed.getFirst()))));
+                                found.callToRepeat(owed.getFirst())
+                                        .orElseGet(() -> SharedCopyRule.ofUnproved(owed.getFirst())))));
     }
 
     /** The {@link LastCopyStep} has every other obligation proved at its home. */

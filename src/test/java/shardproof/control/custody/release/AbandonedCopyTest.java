@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import shardproof.api.Reply;
 import shardproof.api.Request;
@@ -49,12 +50,7 @@ class AbandonedCopyTest extends OnSite {
         site.delete("moved");
         site.delete("archive");
 
-        assertThat(site.call(new Request.Status("notes", null, null, true))
-                        .shards()
-                        .getFirst()
-                        .obligations())
-                .isNotEmpty()
-                .allSatisfy(owed -> assertThat(owed.home()).contains("cold/"));
+        assertRowsLieIn("cold/");
         assertThat(releaseAnotherTable().code()).isNull();
     }
 
@@ -73,6 +69,43 @@ class AbandonedCopyTest extends OnSite {
         site.verify(0);
 
         assertThat(release("second", "archive/", "cold/", SOONER).code()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"body, true", "text, true", "body, false", "text, false"})
+    void migratedRowsFollowTheJobThatMigratedThem(String column, boolean sooner) throws IOException {
+        site.verify();
+        assertThat(site.release(0, null).code()).isNull();
+        String names = ", names: {%s: [body]}".formatted(column);
+        String migration = job("second", "archive/" + names, "cold/" + names).replace("body:", column + ":");
+        site.write("cold/all", allRows());
+        site.verifyAs(migration);
+        assertThat(site.release(0, null).code()).isNull();
+        site.write("moved/all", allRows());
+        assertThat(verdicts(site.verifyAs(migration.replace("cold/", "moved/"))))
+                .containsExactly(VERIFIED);
+        assertThat(site.call(new Request.Retire("second", List.of(0), List.of(), "migrated", false, null))
+                        .refusal())
+                .isNull();
+        assertThat(releaseAnotherTable().code()).isNull();
+
+        Reply.Outcome outcome = release("third", "moved/", "last/", sooner ? SOONER : "");
+
+        if (sooner) {
+            Site.assertRefused(outcome, Code.RELEASED_ROWS_AT_RISK, "notes", "moved/");
+        } else {
+            assertThat(outcome.code()).isNull();
+            assertRowsLieIn("last/");
+        }
+    }
+
+    private void assertRowsLieIn(String folder) {
+        assertThat(site.call(new Request.Status("notes", null, null, true))
+                        .shards()
+                        .getFirst()
+                        .obligations())
+                .isNotEmpty()
+                .allSatisfy(owed -> assertThat(owed.home()).contains(folder));
     }
 
     private void move(End end) throws IOException {
@@ -105,22 +138,28 @@ class AbandonedCopyTest extends OnSite {
     }
 
     private Reply.Outcome release(String job, String source, String archive, String settings) throws IOException {
-        site.write(
-                archive + "all",
-                IntStream.range(0, Site.WORKSPACES)
-                        .mapToObj(Row::all)
-                        .flatMap(List::stream)
-                        .toList());
-        assertThat(verdicts(site.verifyAs("""
+        site.write(archive + "all", allRows());
+        assertThat(verdicts(site.verifyAs(job(job, source, archive + settings))))
+                .containsExactly(VERIFIED);
+        return site.release(0, null);
+    }
+
+    private static String job(String name, String source, String archive) {
+        return """
                 name: %s
                 columns: {workspace: int, id: int, title: string, body: string}
                 key: [workspace, id]
                 shards: {count: 1, column: workspace, rule: modulo}
                 source: {path: %s}
-                archive: {path: %s%s}
-                """.formatted(job, source, archive, settings))))
-                .containsExactly(VERIFIED);
-        return site.release(0, null);
+                archive: {path: %s}
+                """.formatted(name, source, archive);
+    }
+
+    private static List<Row> allRows() {
+        return IntStream.range(0, Site.WORKSPACES)
+                .mapToObj(Row::all)
+                .flatMap(List::stream)
+                .toList();
     }
 
     private Reply.Outcome releaseAnotherTable() throws IOException {

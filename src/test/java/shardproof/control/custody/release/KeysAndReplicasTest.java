@@ -674,6 +674,28 @@ class KeysAndReplicasTest {
         assertRefused(later, null);
     }
 
+    @Test
+    @KnownBug("a waiver for two risks of one job excuses the obligations that it names from both")
+    void rowsThatAWaiverNamesForASilentSourceStillHaveALastCopy() throws IOException {
+        for (int id = 1; id <= 2; id++) {
+            put("src/export/" + id, row(id));
+            put("lake/rows/" + id, row(id));
+            checkState(check(verify("source", "src/export/", "lake/rows/")) == null);
+        }
+        put("other/dump/1", row(1));
+        put("arc/export/1", row(1));
+        Job later = verify("later", "other/dump/", "arc/export/", ", keptUntil: 2120-01-01");
+        failureOfSource = Answer.error(403, "InvalidAccessKeyId");
+        bucket("lake").objects().remove("rows/2.parquet");
+        var waiving = new Request.Check(later, List.of(new Request.Claim(0, null, null)), false)
+                .withWaiver("shut down, and the second row may go", SILENT_SOURCE, "last-copy:source");
+        checkState(service.call(waiving).waivers().getFirst().act().risks().size() == 2);
+
+        bucket("lake").objects().remove("rows/1.parquet");
+
+        assertThat(check(later)).isNotNull();
+    }
+
     private Answer answer(LoopbackS3.Request request) {
         requests.add(request);
         Answer rules = lifecycle;

@@ -25,6 +25,7 @@ import shardproof.control.Site;
 import shardproof.control.SiteActs;
 import shardproof.control.WatchedStore.Moment;
 import shardproof.reconcile.Verdict;
+import shardproof.store.FileChangedException;
 import shardproof.store.UnknownExpiryException;
 
 /** Owed rows count as kept somewhere only if they are kept there for as long as they are owed. */
@@ -62,6 +63,31 @@ class OwedLifetimeTest extends OnSite {
 
         assertThat(site.release(0, null).code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
 
+        site.store.behave();
+        assertThat(site.release(0, null).code()).isNull();
+    }
+
+    /** Where keys repeat, the other job's rows are asked about for a possible shared copy, and otherwise for a last one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHomesFileThatChangesUnderTheQuestionCallsForAnotherTry(boolean keysRepeat) throws IOException {
+        releaseFirstJob(null);
+        if (keysRepeat) {
+            site.write("copy/all", allRows());
+            site.write("cold/all", allRows());
+            site.verifyAs(
+                    secondJob("copy/, rows: " + allRows().size(), ", body: string", "", null) + "unique: false\n");
+        } else {
+            verifyLossyCopy();
+        }
+        site.store.always(Moment.BEFORE_STATUS, archive(4), () -> {
+            throw new FileChangedException(archive(4));
+        });
+
+        Reply.Outcome outcome = site.release(0, null);
+
+        Site.assertRefused(outcome, Code.TRY_AGAIN, archive(4));
+        assertThat(outcome.refusal()).doesNotContain("waive", "retire");
         site.store.behave();
         assertThat(site.release(0, null).code()).isNull();
     }
