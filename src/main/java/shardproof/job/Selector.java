@@ -26,6 +26,8 @@ import shardproof.row.Column;
  * @param named the jobs that the operator has named, the announcing one among them
  * @param sharing the other jobs that read files of the announcing one, so that a stored name means the same column to both
  * @param folders by name, the top folder of the archive of each job that lists its own rows. A list keeps only those of other archives.
+ * @param beside for each of those jobs, by name the {@link #layoutOf layouts} of those whose top folders overlap its own, but which share
+ *     no file with it. A list keeps only its own job's entry.
  * @param byRange whether some jobs read the columns of the same files differently. Each then counts only the rows in its range.
  */
 public record Selector(
@@ -37,11 +39,14 @@ public record Selector(
         List<String> named,
         List<String> sharing,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> folders,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Map<String, String>> beside,
         boolean byRange) {
     public Selector {
         named = List.copyOf(requireNonNullElse(named, List.of()));
         sharing = List.copyOf(requireNonNullElse(sharing, List.of()));
         folders = ImmutableSortedMap.copyOf(requireNonNullElse(folders, Map.<String, String>of()));
+        beside = ImmutableSortedMap.copyOf(Maps.transformValues(
+                requireNonNullElse(beside, Map.<String, Map<String, String>>of()), ImmutableSortedMap::copyOf));
     }
 
     public static Selector of(Selection selection, Job job, String salt) {
@@ -57,19 +62,21 @@ public record Selector(
                 List.of(job.name()),
                 List.of(),
                 Map.of(),
+                Map.of(),
                 false);
     }
 
     public Selector among(List<String> namedJobs, List<String> sharingJobs) {
-        return new Selector(selection, columns, optional, settings, salt, namedJobs, sharingJobs, folders, byRange);
+        return new Selector(
+                selection, columns, optional, settings, salt, namedJobs, sharingJobs, folders, beside, byRange);
     }
 
-    public Selector withFolders(Map<String, String> others) {
-        return new Selector(selection, columns, optional, settings, salt, named, sharing, others, byRange);
+    public Selector withFolders(Map<String, String> others, Map<String, Map<String, String>> apart) {
+        return new Selector(selection, columns, optional, settings, salt, named, sharing, others, apart, byRange);
     }
 
     public Selector withByRange(boolean other) {
-        return new Selector(selection, columns, optional, settings, salt, named, sharing, folders, other);
+        return new Selector(selection, columns, optional, settings, salt, named, sharing, folders, beside, other);
     }
 
     /** The same for a job's archive: each column that the job compares is read with that job's names, unit, NULL and default. */
@@ -91,7 +98,7 @@ public record Selector(
             side = side.plusColumns(
                     (theirs == null ? settings : job.archiveSettings()).renamed(Map.of(model.name(), own.name())));
         }
-        return new Selector(selection, read, mayLack, side, salt, named, sharing, folders, byRange);
+        return new Selector(selection, read, mayLack, side, salt, named, sharing, folders, beside, byRange);
     }
 
     /**
@@ -139,6 +146,7 @@ public record Selector(
                 only,
                 listSharers(job, byPlace),
                 Maps.filterValues(folders, folder -> !Locations.overlap(folder, topFolderOf(job))),
+                Maps.filterKeys(beside, job.name()::equals),
                 byRange);
     }
 
@@ -158,11 +166,40 @@ public record Selector(
     public boolean findsIn(Job job, List<String> names) {
         Selector local = withFieldsOf(job);
         return named.contains(job.name())
-                || (!folders.containsKey(job.name())
+                || (!jobsOfOtherArchives().contains(job.name())
+                        && beside.values().stream()
+                                .flatMap(others -> others.values().stream())
+                                .noneMatch(layout ->
+                                        !layout.isEmpty() && layoutOf(job).startsWith(layout))
+                        && !local.movesFieldsIn(job)
                         && folders.values().stream().noneMatch(topFolderOf(job)::startsWith)
                         && names.stream()
                                 .allMatch(name ->
                                         local.counterpart(column(name), job).isPresent()));
+    }
+
+    /** In a list's shape, the erasure's jobs that have none of the listing job's files. */
+    public Set<String> jobsOfOtherArchives() {
+        Set<String> jobs = new LinkedHashSet<>(folders.keySet());
+        beside.values().forEach(others -> jobs.addAll(others.keySet()));
+        return jobs;
+    }
+
+    /** The pattern of a job's archive, without the names of its columns. */
+    public static String layoutOf(Job job) {
+        return Locations.renamed(job.archivePath(), Map.of(), false);
+    }
+
+    /** Whether a job has one of these names for another field. Without a header, its files may still be the very ones that were listed. */
+    private boolean movesFieldsIn(Job job) {
+        List<String> fields = CsvDialect.fieldsOf(settings);
+        List<String> theirs = CsvDialect.fieldsOf(job.archiveSettings());
+        return !fields.isEmpty()
+                && fields.size() == theirs.size()
+                && selection.named().stream()
+                        .anyMatch(own -> Iterables.indexOf(fields, settings.namesInFiles(own)::contains)
+                                != Iterables.indexOf(
+                                        theirs, readBy(job).settings.namesInFiles(own)::contains));
     }
 
     /**
@@ -212,7 +249,7 @@ public record Selector(
             }
         }
         SideSettings side = SideSettings.NONE.withColumns(names, settings.units(), settings.nulls());
-        return new Selector(selection, columns, optional, side, salt, named, sharing, folders, byRange);
+        return new Selector(selection, columns, optional, side, salt, named, sharing, folders, beside, byRange);
     }
 
     /** Files that hold the column under another name would give its default or NULL in every row. */

@@ -155,7 +155,8 @@ final class ErasureRules implements AutoCloseable {
         return known || origins.isEmpty()
                 ? all
                 : all.stream()
-                        .filter(section -> !section.shape().folders().keySet().containsAll(origins))
+                        .filter(section ->
+                                !section.shape().jobsOfOtherArchives().containsAll(origins))
                         .toList();
     }
 

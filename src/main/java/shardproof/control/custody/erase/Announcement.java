@@ -55,7 +55,8 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
     void list() {
         if (total.isToBeRecorded() && !(total.left.isEmpty() && total.obligations.isEmpty())) {
             ErasedList own = await(new RowLists(scanned).of(stored, key));
-            if (Set.copyOf(selector.folders().values()).size() > 1) {
+            if (Set.copyOf(selector.folders().values()).size() > 1
+                    || !selector.beside().isEmpty()) {
                 own = own.withJobs(selector.folders().keySet());
             }
             total.list = total.list == null ? own : total.list.plus(own);

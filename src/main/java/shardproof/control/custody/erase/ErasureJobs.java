@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -73,14 +74,16 @@ record ErasureJobs(List<JobState> all, List<String> similar, Selector selector) 
                 all.add(other);
             }
         }
-        Map<String, String> folders = all.stream()
+        List<JobState> listing = all.stream()
                 .filter(job -> !MoveRule.isVacated(job.job(), job.custody(), ledger.custodies()))
+                .toList();
+        Map<String, String> folders = listing.stream()
                 .map(JobState::job)
                 .collect(Collectors.toMap(Job::name, job -> Locations.topFolder(job.archivePath())));
         return new ErasureJobs(
                 all,
                 namesOf(similar),
-                selector.withFolders(folders)
+                selector.withFolders(folders, besideEachOther(listing))
                         .withByRange(all.stream()
                                 .anyMatch(one -> Stream.concat(all.stream(), similar.stream())
                                         .anyMatch(other -> !homeOf(one).isApartFrom(homeOf(other))
@@ -104,6 +107,24 @@ record ErasureJobs(List<JobState> all, List<String> similar, Selector selector) 
     /** Whether the announcing job can select the rows of another, should that one be unable to read them. */
     boolean firstReadsFor(JobState other) {
         return homeOf(all.getFirst()).covers(homeOf(other)) && readAlike(selector, all.getFirst(), other);
+    }
+
+    /** See {@link Selector#beside}. A layout with which the job's own begins tells no archive from the other, and is left empty. */
+    private static Map<String, Map<String, String>> besideEachOther(List<JobState> jobs) {
+        Map<String, Map<String, String>> beside = new HashMap<>();
+        for (JobState one : jobs) {
+            for (JobState other : jobs) {
+                if (Locations.overlap(homeOf(one).folder(), homeOf(other).folder())
+                        && homeOf(one).isApartFrom(homeOf(other))) {
+                    String layout = Selector.layoutOf(other.job());
+                    beside.computeIfAbsent(one.job().name(), _ -> new HashMap<>())
+                            .put(
+                                    other.job().name(),
+                                    Selector.layoutOf(one.job()).startsWith(layout) ? "" : layout);
+                }
+            }
+        }
+        return beside;
     }
 
     /** Naming a job vouches for its files. It cannot make one selection mean the same rows to jobs that read those differently. */
