@@ -249,7 +249,7 @@ public final class ChangeDetector {
         for (int shard = 0; shard < session.job.shardCount(); shard++) {
             if (state.shard(shard).standing() != null || state.shard(shard).release() != null) {
                 keep.addAll(List.of(shard, FileRole.ARCHIVE));
-            } else if (!twins.byJob(shard).isEmpty()) {
+            } else if (twins.mayHaveAny(shard)) {
                 keep.add(shard);
             }
         }

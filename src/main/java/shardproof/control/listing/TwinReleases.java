@@ -40,11 +40,15 @@ public record TwinReleases(JobState own, List<JobState> others) {
     /** For each job that has any, its open releases of the shard's source, oldest first. */
     public List<List<Release>> byJob(int shard) {
         return others.stream()
-                .filter(other ->
-                        shard < Math.min(own.job().shardCount(), other.job().shardCount()))
                 .map(other -> releasesBy(other, shard))
                 .filter(releases -> !releases.isEmpty())
                 .toList();
+    }
+
+    /** Whether {@link #byJob} can have any once the job's places are pinned, which its first listing does. */
+    boolean mayHaveAny(int shard) {
+        return others.stream()
+                .anyMatch(other -> !releasesOfSamePath(other, shard).isEmpty());
     }
 
     /** By shard, the manifests of the jobs' last releases that the listing has outgrown. */
@@ -81,10 +85,16 @@ public record TwinReleases(JobState own, List<JobState> others) {
     }
 
     private List<Release> releasesBy(JobState other, int shard) {
-        List<Release> releases = other.shard(shard).releases().stream()
-                .filter(release -> VanishedSourceRule.isOfSameSource(own.job(), shard, other.job(), release))
-                .toList();
+        List<Release> releases = releasesOfSamePath(other, shard);
         return releases.isEmpty() || placesOf(other, shard).equals(placesOf(own, shard)) ? releases : List.of();
+    }
+
+    private List<Release> releasesOfSamePath(JobState other, int shard) {
+        return shard >= Math.min(own.job().shardCount(), other.job().shardCount())
+                ? List.of()
+                : other.shard(shard).releases().stream()
+                        .filter(release -> VanishedSourceRule.isOfSameSource(own.job(), shard, other.job(), release))
+                        .toList();
     }
 
     private static List<List<Place>> placesOf(JobState job, int shard) {
