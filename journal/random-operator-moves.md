@@ -226,6 +226,8 @@ A wrong count of the rows left looked harmless, and was the only sign of a pass 
 
 Seven of those 17 were mistakes of that model, which now follows a refusal that names a blank or several risks, and knows a whole export beside an accepted loss. Nobody else has read those changes.
 Two more expect a second job's audit to name a shard that it has verified and the first job has released. One lists a released key as extra, to be kept, and seven refuse a flow around an erasure or an acceptance.
+In those two, seeds 1605726 and 1607466 of the series, the model asks too much, and it is unchanged. The jobs have equal columns, so the first job's audit tests the rows.
+If the second job compares a further column, its audit does refuse the shard (`OtherJobsListsTest`).
 
 **Mutants.** The rules' own tests left 536 of the 767 mutants in the lines that changed since `4733ff5c`, most of them in code that only the tests of `control` reach, which the mutation run leaves out.
 That is with new tests for `SecondCopyRule`, `OutdatingRule`, `Judge` and the edit of `unique`. Those for `SharedCopyRule` and `InheritedLists` came after the run. `FormerWithdrawals` and `RevivedRemainders` have none.

@@ -49,6 +49,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [`explain` states a repaired fault as present](explain-states-repaired-fault.md)
 - [An export overwrote the only record of a forgotten release](export-overwrites-forgotten-release.md)
 - [A `verify --release` that failed kept an earlier list of files to delete](failed-verify-keeps-earlier-list.md)
+- [A second job's first `verify --shards` was refused as `work-store`](first-listing-lacks-twins-files.md)
 - [A row outside the range hid in a folder inside it](folder-moves-rows-into-range.md)
 - [A temporary folder that was full for a moment spoilt a node for good](full-tmp-spoils-node.md)
 - [MariaDB's guard dropped the row of a prepared transaction](guard-drops-prepared-xa-row.md)
@@ -83,6 +84,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A decimal's bytes were read as text, and a float in a folder's name was rounded (K18 a, b)](k18-confirmed.md)
 - [`status` exited 0 while an archive file could not be read](k21-status-passes-an-unreadable-archive.md)
 - [A late version stayed hidden if its deletion had no answer](late-version-stays-hidden.md)
+- [A later job of headerless CSV took another row for an erased one](later-csv-job-reads-list-by-name.md)
 - [A name in Latin-1 was called a symbolic link](latin1-name-is-called-a-link.md)
 - [A tight limit on memory or open files ends the JVM with status 1](limits-exit-as-mismatch.md)
 - [One lost page of a manifest stopped every later bundle](lost-page-blocks-all-bundles.md)
@@ -126,6 +128,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A refused shard kept its earlier list under `--out`](stale-list-after-refused-release.md)
 - [A new certificate was saved beside an older one's receipt](stale-receipt-beside-new-certificate.md)
 - [Spark read the folder `keep=7d` as 7.0](suffixed-folder-read-as-number.md)
+- [Two tables below one top folder used each other's lists of erased rows](tables-in-one-top-folder-share-lists.md)
 - [An audit of a job without shards ran out of memory](tally-of-every-key.md)
 - [Engines guessed a folder's text to be a number](text-folder-read-as-number.md)
 - [After a restore, twins of a lost top-up passed on its copies](twins-of-a-lost-top-up-pass.md)
