@@ -69,5 +69,23 @@ The quick compiler's code fell to 12.2 s, and the optimising compiler rose to 9.
 | `blobs` | 30.5 (29.2–31.0) | 30.9 (30.5–32.9) | 1.01 | 0.37 | |
 | `wide` on a warm worker over TLS | 142.7 (138.2–143.6) | 144.1 (142.8–147.4) | 1.01 | | |
 
-All ranges overlap, so **no gain is claimed, and every goal for a lead is missed.** The manual's warm figure rose from 274,000 rows to 333,000 only because this machine was quieter.
-The new worker's first job took 169.6 s against 161.9. `tiny` peaked at 2.6 GB against 1.3, and we have not looked for the cause. No quiet machine with AVX-512 was at hand.
+All ranges overlap, so **no gain is claimed, and every goal for a lead is missed.** The manual's warm figure rose from 274,000 rows to 333,000 only through the change of machine: 0.8.0 makes 336,000 there.
+The new worker's first job took 169.6 s against 161.9. No quiet machine with AVX-512 was at hand.
+
+## Side by side again
+
+These later rounds used `f2a0e005` on seeds 76 and 77, and are more exact than runs in turn.
+
+| CPU seconds | 0.8.0 | `f2a0e005` | With `Tier2ProfileDelayFactor=30`, on seed 77 |
+|---|---|---|---|
+| `wide-time` | 175.9, 174.3; 183.7, 184.9 | 176.5, 172.6; 184.5, 186.7 | 179.9, 185.1 |
+| `tiny` | 109.3, 113.4; 110.2 | **117.5, 117.7; 115.4** | 110.4 |
+| `columns`, at 0.7 of its size | 74.5 | 68.3 | 72.1 |
+| 1,000 rows | 6.4 | **7.4** | 9.4 |
+
+That flag has the JVM profile sooner what was only warm in the training. It helps jobs of many files and costs the others more, so it was not kept.
+`Tier0ProfileDelayFactor=10` added nothing to it. A threshold of 30,000 calls gave 1.01 on `wide-time`. Less feedback from the compilers' queue, no profiling in the interpreter and earlier compilation of loops were all within 1%.
+
+**So `tiny` is still about 5% dearer than in 0.8.0,** although the runs in turn had suggested a gain. With the old threshold it took 125.8 and 123.6 s on seed 76. **It also peaks at 2.3 to 2.9 GB, against 1.3.**
+At 0.4 of its size, the heap after a collection reached 620 MB against 310. The probable cause is what a job now keeps for each of its 450,000 files and tenants, but we took no heap dump.
+The largest new cost in its profile is sorting the tenants' sums, with about 1%. Each file's four `Packer`s, which begin with 64 bytes, are the next thing to try.
