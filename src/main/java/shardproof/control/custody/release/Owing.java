@@ -55,7 +55,10 @@ public final class Owing {
 
     public Owing(Ledger ledger) {
         custodies = ledger.custodies();
-        for (JobState state : ledger.states()) {
+        // An audit's copy of a job has the same obligations, and may name a backup.
+        List<JobState> states =
+                ledger.states().stream().filter(state -> !state.temporary()).toList();
+        for (JobState state : states) {
             jobs.put(state.job().name(), state.job());
             Home archive = state.home(null);
             state.custody().open().stream()
@@ -63,7 +66,7 @@ public final class Owing {
                     .forEach(owed -> nextHomes.put(owed.id(), archive));
         }
         Map<List<?>, Optional<Home>> ofAlike = new HashMap<>();
-        for (JobState state : ledger.states()) {
+        for (JobState state : states) {
             state.custody().open().stream()
                     .filter(MoveRule.hasLeft(state.job(), custodies))
                     .forEach(owed -> ofAlike.computeIfAbsent(
@@ -71,14 +74,14 @@ public final class Owing {
                                             owed.job(),
                                             owed.terms(),
                                             owed.home().withNode(null)),
-                                    _ -> nextHomeOfMigrated(owed, ledger))
+                                    _ -> nextHomeOfMigrated(owed, states))
                             .ifPresent(next -> nextHomes.putIfAbsent(owed.id(), next)));
         }
     }
 
-    private Optional<Home> nextHomeOfMigrated(Obligation migrated, Ledger ledger) {
+    private Optional<Home> nextHomeOfMigrated(Obligation migrated, List<JobState> states) {
         var owed = new LastCopyRule.Owed(migrated, List.of(migrated.home()), lifetime(migrated));
-        return ledger.states().stream()
+        return states.stream()
                 .flatMap(other -> MoveRule.nextHome(owed, other.job(), other.home(null), other.custody()).stream())
                 .findFirst();
     }
