@@ -393,6 +393,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [An audit passed what might be the source of a release from before pins](audit-exempts-releases-before-pins.md)
 - [An audit refuses a late file that expires with its own obligation (open)](audit-holds-late-file-to-longest-obligation.md)
 - [After a wipe, an audit passed a renamed source as the archive](audit-passes-renamed-source-after-wipe.md)
+- [The gate took an audited backup for a job's new archive](audited-backup-taken-for-next-home.md)
 - [Five more audits passed the loss of rows that were deleted without a known release](audits-after-a-restore.md) (**left open**)
 - [Audits on a timer starved a slow gate](audits-starve-a-slow-gate.md)
 - [A release that the ledger had lost protected nothing](blank-stops-no-lossy-release.md)
