@@ -73,7 +73,7 @@ A tester (a model) that had written none of the product first [listed the promis
 | Checkpoints | A client shows its latest and a random older one each second. `--rollback` puts back all disks and the work store. An account without checkpoints must then pass an audit, or the fault has not bitten, and the releasing account must pass nothing. | It cannot be one fault among others, since it loses a release. |
 | Members | Each list of members is held to the changes, and each newcomer gets a reader. | |
 
-Up to four runs and a build shared eight cores. The load is that of the whole machine of 32, at a run's start and end. Even seeds have five control nodes, but for 900, 908 and 910. Every run is listed.
+Up to four runs and a build shared eight cores at first, and later 16. The load is that of the whole machine of 32, at a run's start and end. Seeds 902, 906, 912 and 920 have five control nodes, and the others three. Every run is listed.
 
 | Commit | Seed | Faults | Load | Result |
 |---|---|---|---|---|
@@ -91,6 +91,17 @@ Up to four runs and a build shared eight cores. The load is that of the whole ma
 | `fbaaf406` | 912, `--catalog --rollback` | Three `change members …`, single flips, and two others | 61 to 55 | No violation in 7,558 replies |
 | | 913 | Slow disks, a replacement, a forget, a mute minority and a snapshot | 61 to 78 | **"progress": no snapshot was sent,** in the last fault. The tool was outdated. |
 | | 913, with that fault mended and alone | 1 | 49 to 45 | No violation |
+| `44f4944e`, from here on 16 cores | 906 again | 40 of 45 | 12 to 60 | **"progress": a node asked for no voucher,** and **12 waivers had no known cause.** No wrong answer in 13,987 replies. |
+| | 911 again | 10 | 12 to 47 | No violation |
+| | 910 again | 12 | 12 to 43 | No violation |
+| | 905 again | 20 | 47 to 64 | **80 sightings of refusals,** all while a worker erred throughout or just after |
+| | 902, with `--catalog` | 7 | 43 to 62 | No violation |
+| | 901, with `--catalog` | 5 of 7 | 64 to 61 | **"progress": `members add` exited with 3.** No wrong answer. |
+| `f2cd0d1a`, the last change of the product | 920, `--catalog --rollback` | Four `change members …`, single flips, an outvote and SIGTERM | 54 to 66 | No violation in 8,210 replies |
+| | 921, `--rollback` | 22 usual kinds | 54 to 35 | No violation in 13,709 replies |
+| | 910 again | 12 | 54 to 35 | No violation in 11,108 replies |
+| | 901, without `--catalog` | The seven `change members …` | 61 to 49 | No violation in 3,781 replies. That is no cure of the last run's failure, since nothing was changed for it. |
+| | 905 again | 20 | 54 to 74 | **13 sightings of refusals:** an audit ended with `archive-in-doubt`, and a damaged file was called unstable. |
 
 On `82025159`, `RandomFaultsTest` and `RandomChangesTest` passed with `-Dlog.rounds=40`, and `scripts/model-check full` gave the expected outcome for all 67 models, in 43 minutes.
 
@@ -102,12 +113,22 @@ Single flipped hashes broke no rule in any run. A lasting fault did, in three wa
 2. **Sound files were refused as `file-unstable`.** Our first guess was a report that arrived twice. The logging build showed that a failed *second* read is another kind of result, which no other worker confirmed. [Both are mended](bugs/bad-worker-bears-out-inherited-scan.md).
 3. **A run ends with the archive in doubt,** seconds after the worker was set aside for that job. We infer that another job's gate read the file on that worker, but findings are not logged. It is a known issue, and the rule stays as it is, so `bad worker misreads throughout` can still fail a run.
 
+Two more showed after the cures. A lasting error used up both of a shard's disputes before its worker was set aside, so the shard was `results-inconsistent` for that run. And if the bad worker is the second to read
+a file that really is damaged, the refusal says `file-unstable` instead of `file-damaged`. Neither passes anything.
+
 The faults also pick another worker each time and replace none. In seed 909, two workers were thus set aside for a job when the third misread, and its word alone refused a file. And all workers flip the same bit, so a later one can bear out an earlier one's scan.
 
 ### Gates that outlast their clients
 
 In seeds 906 and 911, a fault's own client asked for a gate twenty times, and hung up after its 6 s each time. Clients with more patience got their answers meanwhile, in 7 to 39 s. Each gate lists the archives of 25 to 40 other jobs, on four slots,
 and starts again when other work overtakes it. Both are known issues. The limit was not changed.
+
+### Open after these runs
+
+- **A blank node in a recovered cluster asks for no voucher.** In seed 906 the leader of five was wiped beside two cut-off followers, after an earlier recovery. An empty node counts as epoch 0, and `AdmissionSeeker` then gives the message for a superseded node in place of the one with the challenge.
+  So the node waited for 120 s without its cure. It is a known issue without a test, and the last commit has it too.
+- **Gates needed a waiver for a sound table after a wipe of the work store,** in the same run. The careless operator had verified that table with its sides swapped, tried to release it so, and never verified it again. Each of the 12 came after the wipe. The record lacks the refusal's text, so we do not know whether the product or the checker is wrong. The rule stays.
+- **`members add` blamed the work store,** which was sound, a tenth of a second after its leader had stepped down. The next leader completed the addition. The tool does not repeat the command for that message, and was not changed. It is a known issue.
 
 ### Changes of the checker
 
@@ -141,6 +162,16 @@ These are the longest times without any status during each such fault, in seven 
 | It is muted, deafened, cut off or terminated | 4 | 1.8 s | 2.0 s |
 | All nodes are killed, and restart up to 3.5 s later | 5 | 7.8 s | 14.0 s |
 
+Those faults end within 3.5 s, which hides a slower fail-over. So `tools/faults failover` also timed lasting ones on `fbaaf406`, four times each, at a load that fell from 36 to 5.
+
+| The leader is | To a status: median | Worst | To a passed `check`: worst |
+|---|---|---|---|
+| Killed | 1.0 s | 1.1 s | 1.8 s |
+| Paused, muted or cut off | 1.5 s | 1.7 s | 2.1 s |
+| **Deafened** | **6.6 s** | 7.0 s | 7.1 s |
+
+A deafened leader cost 2.5 s in the earlier timings below. A cut-off one now takes 3.2 s to say so, against 0.7 s then. The leader's longer patience is the likely cause, which was not tested.
+
 ### Fleet scenarios
 
 | Commit | Scenario | Seconds | Result |
@@ -149,6 +180,16 @@ These are the longest times without any status during each such fault, in seven 
 | | `worker-flips-one-hash` | 95 | **No bit was flipped.** The launcher's trial start of the JVM had taken the new agent's order. |
 | | The same with that mended, and `--light` | 66 | Unaided and right, and the worker was named |
 | `fbaaf406` | `grow-to-five` | 81 | Unaided and right. The newcomers joined after 23 s of their 30. |
+| | `lives-8s-killed` | 199 | Unaided and right |
+| `44f4944e`, two at a time on five shared cores | Undisturbed, with six workers; with two | 80; 76 | Unaided and right, as are all below |
+| | `lives-8s-killed` | 386 | 5.1 times the undisturbed time, and 1.7 times its reads |
+| | `grow-to-five`; `replace-revoked`; `rolling-restart` | 88; 85; 106 | |
+| | `worker-flips-one-hash`; `worker-flips-all-reads`; `worker-cut-from-store` | 90; 92; 83 | |
+| | `half-terminated`; `lives-20s-terminated`; `zone-lost` | 117; 91; 136 | |
+| | `leader-killed`; `all-controls-killed`; `leader-deaf` | 83; 95; 120 | Silences of 3.5, 17.8 and 12.4 s |
+| | `scratch-wiped`; `work-store-down`; `keys-expire-60s`; `s3-errors-and-stalls`; `client-killed` | 140; 208; 166; 90; 109 | |
+
+The other scenarios were not run, and none ran on the last commit. Nor did any run fill a disk, hang one, set a clock or pause a node for minutes.
 
 ## What the runs found
 

@@ -36,6 +36,8 @@ A name in quotes is a rule of the [fault runs](../docs/faults.md#what-is-checked
 
 ## Other promises that the fault runs check
 
+The runs for 0.9.0 left out full and hung disks, clocks, pauses of minutes and separate machines. Those rows rest on earlier runs.
+
 | Promise | Rule |
 |---|---|
 | A release, a run's number and the history are kept | "release kept", "runs kept", "history kept" |
@@ -53,7 +55,7 @@ A name in quotes is a rule of the [fault runs](../docs/faults.md#what-is-checked
 | A wiped work store changes no verdict, and one `verify` rebuilds it | "no void without a change", "progress" |
 | So does a damaged one | The same |
 | Until then, the gate fails | "no pass without a manifest" |
-| A majority that runs and reaches the work store answers within 20 s | "a majority answers", throughout each run on one machine, counted from when its nodes listen; `… one beside …` also demands a certificate |
+| A majority that runs and reaches the work store answers within 20 s | "a majority answers", throughout each run on one machine, counted from when its nodes listen; `… one beside …` also demands a certificate. **[Broken once](#what-did-not-hold-as-written),** after a recovery. |
 | … but not if only the absent nodes have the last entries | The "kept" rules, in `… and outvote` |
 | Without the lost nodes' marks, or with an empty majority, there are no answers, and the latter sets `needsRecovery` | "no answer without a majority", "progress" |
 | A worker exits with 0 on SIGTERM, within the 30 s that a supervisor should allow | "a worker stops cleanly", for workers that have joined |
@@ -175,8 +177,10 @@ each on `c79f52f`, mostly against `cluster up`. All held. **They have not been r
 For 0.9.0, no run passed a wrong shard, gate or audit, and none lost a verdict. [These did not hold](fault-runs.md#the-runs-for-090):
 
 - A worker that went on miscomputing had sound rows listed as altered, and one that misread had sound files refused. [Both are mended](bugs/bad-worker-bears-out-inherited-scan.md).
-- While a worker misreads, a run can still end with the archive in doubt. That is a known issue.
-- A gate can advise `--waive` where it should say `try-again`. That is one too.
+- While a worker misreads or miscomputes, a run can still end with a refusal. That is a known issue.
+- In a cluster that had been recovered, a blank node asked for no voucher, so a running majority could not be brought back by the manual. That is one too, as is a `members add` that blames the work store.
+- A gate advised `--waive` where it should have said `try-again`. [That is mended](bugs/changed-file-advises-a-waiver.md).
+- After a wipe of the work store, gates needed a waiver for one sound table. [The cause is not known](fault-runs.md#open-after-these-runs).
 - On starved cores and beside dozens of jobs, gates took longer than the runs' clients wait. The manual promises no time for a gate.
 
 On `50a4453`, a finished scan of a live archive [was redone once](fault-runs.md#a-live-archives-chunk-was-read-again). That is mended.
