@@ -201,7 +201,7 @@ The rest of the profile is flat, with about a fifth in JSON.
 | `1d6a7c2f` | 2,605 | 7 | |
 
 Fourteen seeds ran twice around a restart, so 28,167 differ. No audit passed a loss in them, but they showed three wrong passes, all fixed since.
-The last three rows have all three fixes, and passed nothing wrong in about 9,000 seeds. So 20,000 have not yet run on one final build.
+The last three rows have all three fixes, and passed nothing wrong in about 9,000 seeds.
 
 | Seeds | Outcome |
 |---|---|
@@ -231,3 +231,17 @@ If the second job compares a further column, its audit does refuse the shard (`O
 
 **Mutants.** The rules' own tests left 536 of the 767 mutants in the lines that changed since `4733ff5c`, most of them in code that only the tests of `control` reach, which the mutation run leaves out.
 That is with new tests for `SecondCopyRule`, `OutdatingRule`, `Judge` and the edit of `unique`. Those for `SharedCopyRule` and `InheritedLists` came after the run. `FormerWithdrawals` and `RevivedRemainders` have none.
+
+## 20,000 seeds on the code of 0.9.0
+
+`f2cd0d1a` played 20,128 new seeds, from 829715 on, and 53 failed. No row that had passed a gate was lost unnoticed, and no erased row passed.
+
+| Failed | How |
+|---|---|
+| 44 | Something sound was refused. They were sorted by the rule that they broke, and not traced. |
+| 8 | A repeated erasure became a second act, a redaction was admitted beside an overlapping erasure, or a withdrawal was allowed or refused against the model. |
+| 1 | **Seed 848785 broke the rule that no loss passes.** |
+
+In that seed a late row is verified, but passes no gate, during an open redaction. `erase --gone` then accepts its tenant, so the model holds the row to be owed. The archive goes back to just what had passed the gate, and the audit passes it.
+By reading, the first obligation proves itself, since the redaction may not have begun, and nothing asks for the acceptance's rows. The row's source still exists, `verify` says MISMATCH and the gate refuses, so no history can be lost by it.
+It came up too late for a fix, and has a `@KnownBug` test.
