@@ -89,3 +89,7 @@ That flag has the JVM profile sooner what was only warm in the training. It help
 **So `tiny` is still about 5% dearer than in 0.8.0,** although the runs in turn had suggested a gain. With the old threshold it took 125.8 and 123.6 s on seed 76. **It also peaks at 2.3 to 2.9 GB, against 1.3.**
 At 0.4 of its size, the heap after a collection reached 620 MB against 310. The probable cause is what a job now keeps for each of its 450,000 files and tenants, but we took no heap dump.
 The largest new cost in its profile is sorting the tenants' sums, with about 1%. Each file's four `Packer`s, which begin with 64 bytes, are the next thing to try.
+
+## The released code
+
+A quiet machine without AVX-512 timed `wide-time` on seed 97, five times in turn. 0.8.0 took 149.1, 152.2, 152.7, 141.0 and 133.8 CPU s, and `a8969c64` took 151.4, 145.7, 155.1, 134.8 and 136.0. That shows no difference.

@@ -227,3 +227,5 @@ They now wait that long again if most of the drill-down's tasks have ended. A fi
 **The locator costs the other 30 s, and stays.** Its lookups are 166,000 requests, and the load gives the whole work store one prefix of 5,500 a second. The second reads make 683,000 more, but the load speeds those up sixfold, as it did all of the old search.
 So on one prefix and at life's speed, the drill-down of the target would take 2.6 minutes, against about 1.5 before. The load limits no network, so it does not charge the 12 TB of source indexes that the locator spares.
 On real machines, whose stores limit bytes and not requests, [the drill-down fell from 45–87 s to 27](spot-fleet-run.md#the-drill-down). Which holds on Amazon depends on whether it has split the prefix by then, and we could not try that.
+
+On an idle machine, `a8969c64` reached its last scan after 176 s and its last verdict after **265 s,** against 238 s in 0.8.0. `status` took 35 ms at the 99th percentile, and a `check` 52 s.
