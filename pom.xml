@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>shardproof</groupId>
   <artifactId>shardproof</artifactId>
-  <version>0.9.0</version>
+  <version>0.10.0</version>
   <name>shardproof</name>
 
   <properties>

@@ -53,8 +53,11 @@ public record Entry(
     /** Since this format, the ledger keeps checkpoints, and custody records facts that an earlier version would pass over. */
     static final int CHECKPOINTED = 12;
 
+    /** Since this format, whatever changes what a job owes, or where, is one entry and one link of that job's chain. */
+    static final int LINKED = 13;
+
     /** Of what is written today, entries and snapshots alike. All earlier formats are read too. */
-    static final int VERSION = CHECKPOINTED;
+    static final int VERSION = LINKED;
 
     /** Small entries keep the log's heartbeats flowing. */
     public static final int PART_BYTES = Log.MAX_ENTRY_BYTES / 8;

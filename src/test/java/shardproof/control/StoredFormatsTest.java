@@ -61,9 +61,9 @@ import tools.jackson.databind.JsonNode;
  * be made again. A new format gets its folder from one run with {@code -Dformats.make=true}.
  */
 @ParameterizedClass
-@ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, StoredFormatsTest.NEWEST})
+@ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, StoredFormatsTest.NEWEST})
 public class StoredFormatsTest {
-    public static final int NEWEST = 12;
+    public static final int NEWEST = 13;
 
     private static final String DOUBT = "a file did not answer";
     private static final String INPUT = "s3://example/";

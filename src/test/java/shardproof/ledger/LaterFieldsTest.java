@@ -113,6 +113,8 @@ class LaterFieldsTest {
     private static void assertHolds(JsonNode today, JsonNode written, String path) {
         if (written.isObject()) {
             written.forEachEntry((name, value) -> assertHolds(today.path(name), value, path + "/" + name));
+        } else if (path.equals("/version")) {
+            assertThat(today.asInt()).isEqualTo(Entry.VERSION);
         } else if (written.isArray()) {
             assertThat(today.size()).as(path).isEqualTo(written.size());
             for (int index = 0; index < written.size(); index++) {

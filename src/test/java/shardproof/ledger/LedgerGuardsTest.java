@@ -125,7 +125,7 @@ class LedgerGuardsTest {
                         "Misplaced[job, values, stamp, lists]",
                         "Release[job, shards, otherReleases, stamp, unrelated]");
         assertThat(new String(Ledger.encode(new Command.Remove(NAME)), UTF_8))
-                .isEqualTo("{\"version\":12,\"command\":{\"command\":\"Remove\",\"job\":\"notes\"}}");
+                .isEqualTo("{\"version\":13,\"command\":{\"command\":\"Remove\",\"job\":\"notes\"}}");
     }
 
     @Test

@@ -63,10 +63,10 @@ public record JobExport(
     /**
      * Format 1 has only each shard's last release, and no envelopes. Format 3 added {@link Release#certifiedSince}.
      * Format 6 signs the job too. Format 7 names watched sources, format 8 the erasures that the job has finished, and
-     * format 9 all of its acts. Format 10 has the job's hash chain.
+     * format 9 all of its acts. Format 10 has the job's hash chain, and format 11 has its moves among the links.
      * A later version that adds anything by which an audit could fail must write a higher number.
      */
-    private static final int VERSION = 10;
+    private static final int VERSION = 11;
 
     private static final int FIRST_WITH_CUSTODY = 5;
     private static final int FIRST_MENDED = 9;
