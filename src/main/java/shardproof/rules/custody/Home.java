@@ -3,7 +3,6 @@ package shardproof.rules.custody;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSortedSet;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +17,7 @@ import shardproof.job.Locations;
 import shardproof.job.SideSettings;
 import shardproof.job.SkipGlobs;
 import shardproof.job.TableSettings;
+import shardproof.rules.StoreRule;
 import shardproof.rules.Terms;
 
 /**
@@ -57,6 +57,11 @@ public record Home(
 
     public String folder() {
         return Locations.topFolder(path);
+    }
+
+    /** Its top folder, with every known name of its store. */
+    public StoreRule.Side side() {
+        return StoreRule.Side.recorded(folder(), settings.at(), place);
     }
 
     /** Whether a path lies below the top folder, under a name that the archive skips. */
@@ -105,21 +110,33 @@ public record Home(
 
     /** Whether no file belongs to both. */
     public boolean isApartFrom(Home other) {
-        return folder().equals(other.folder())
-                ? !hasFolderOf(other)
-                        || !Maps.difference(speltOut(), other.speltOut())
-                                .entriesDiffering()
-                                .isEmpty()
-                : !Locations.overlap(folder(), other.folder()) || skips(other.folder()) || other.skips(folder());
+        return Overlap.of(this, other) == Overlap.APART;
+    }
+
+    /** Whether it skips a folder through which every path of the other's pattern leads. */
+    boolean skipsAllOf(Home other) {
+        if (settings.skip().isEmpty() || !Locations.overlap(folder(), other.folder())) {
+            return false;
+        }
+        long depth = folder().chars().filter(each -> each == '/').count();
+        return skips(other.folder())
+                || other.names().stream()
+                        .skip(depth)
+                        .filter(name -> !name.isEmpty() && !name.contains("{") && !name.contains("}"))
+                        .anyMatch(new SkipGlobs(settings.skip())::matches);
     }
 
     /** By their depth, the folders {@code name=value} of its pattern that have no placeholder. */
-    private Map<Integer, String> speltOut() {
-        List<String> names = Splitter.on('/').splitToList(Locations.renamed(path, Map.of(), false));
+    Map<Integer, String> speltOut() {
+        List<String> names = names();
         return IntStream.range(0, names.size())
                 .boxed()
                 .filter(depth ->
                         names.get(depth).indexOf('=') > 0 && !names.get(depth).contains("{*}"))
                 .collect(Collectors.toMap(depth -> depth, names::get));
+    }
+
+    private List<String> names() {
+        return Splitter.on('/').splitToList(Locations.renamed(path, Map.of(), false));
     }
 }
