@@ -14,7 +14,7 @@ public sealed interface ScanTask<R extends Result> extends Task<R> {
      *
      * @param base an earlier scan of some of the same files, which need not be read again
      * @param baseExpiry that scan's {@link ScanResult.Scanned#firstExpiry}
-     * @param earlierPage the page of an earlier reading of the very same files, whose checksums should not have changed
+     * @param earlierPages those of the earlier scans that may have some of these files, whose checksums should not have changed; oldest first
      * @param tallies whether it also sums up the rows by tenant
      * @param skipping null unless these are archive files, and the job has a range
      */
@@ -24,12 +24,12 @@ public sealed interface ScanTask<R extends Result> extends Task<R> {
             Ref files,
             @Nullable Stored base,
             @Nullable Instant baseExpiry,
-            @Nullable String earlierPage,
+            List<String> earlierPages,
             boolean tallies,
             @Nullable Skipping skipping)
             implements ScanTask<ScanResult.ScanOutcome>, Kept<ScanResult.ScanOutcome> {
         public Scan(Chunk chunk, Ref files) {
-            this(chunk, files, null, null, null, false, null);
+            this(chunk, files, null, null, List.of(), false, null);
         }
     }
 

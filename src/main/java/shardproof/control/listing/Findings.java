@@ -167,10 +167,13 @@ public final class Findings {
         }
         List<Span> spans = List.copyOf(own.keySet());
         boolean anyScan = own.values().stream().anyMatch(Finding::anyScan);
+        // A scan from before the chunks were cut anew has the file's former bytes.
+        boolean otherBytes = own.values().stream()
+                .anyMatch(finding -> Objects.requireNonNull(finding.own()).code() == Code.FILE_UNSTABLE);
+        BiPredicate<String, ScanResult.Scanned> outdated = (id, scan) -> !session.scans.isCurrent(id, scan)
+                || (otherBytes && !own.containsKey(scan.chunk().span()));
         return CompletableFuture.allOf(
-                anyScan
-                        ? forgetAll(job, spans)
-                        : forget(job, keptScans(job, spans, (id, scan) -> !session.scans.isCurrent(id, scan))),
+                anyScan ? forgetAll(job, spans) : forget(job, keptScans(job, spans, outdated)),
                 doubt(
                         job,
                         Objects.requireNonNull(

@@ -20,10 +20,12 @@ import shardproof.control.database.TableSurveys;
 import shardproof.control.runtime.Futures;
 import shardproof.control.scans.ListingSnapshot;
 import shardproof.control.service.EvidenceRemoval;
+import shardproof.control.tasks.Catalog;
 import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
 import shardproof.ledger.KeptResult;
 import shardproof.ledger.TaskCommand;
+import shardproof.manifest.Span;
 import shardproof.rules.custody.ProofRule;
 import shardproof.store.Stores;
 import shardproof.task.Chunk;
@@ -150,26 +152,31 @@ public final class Housekeeping {
                 .keySet();
         // A listing of a live archive merges nothing, and most of the last round's merges will serve the next.
         Set<String> spared = session.job.live() && Collections.disjoint(used, merges) ? merges : Set.of();
+        Set<String> witnesses = withEarlierChecksums(chunks);
         List<String> unused = results.entrySet().stream()
-                .filter(entry -> !spared.contains(entry.getKey()))
+                .filter(entry -> !spared.contains(entry.getKey()) && !witnesses.contains(entry.getKey()))
                 .filter(entry -> !(entry.getValue().result() instanceof DatabaseResult.Surveyed))
                 .filter(entry -> !(entry.getValue().result() instanceof DatabaseResult.TableReached))
                 .filter(entry -> !(entry.getValue().result() instanceof ListingResult.Planned))
                 .filter(entry -> entry.getValue().result() instanceof ScanResult.ScanOutcome kept
-                        ? !chunks.contains(kept.scan().chunk()) || isSuperseded(entry.getKey(), kept)
+                        ? !chunks.contains(kept.scan().chunk()) || !session.scans.isCurrent(entry.getKey(), kept.scan())
                         : reworked.contains(entry.getValue().owner()) && !used.contains(entry.getKey()))
                 .map(Map.Entry::getKey)
                 .toList();
         return session.commit(unused, part -> new TaskCommand.Forget(job, part, List.of()));
     }
 
-    /** An archive's outdated scan stays until its chunk is read again, so that other content is noticed at once. */
-    private boolean isSuperseded(String id, ScanResult.ScanOutcome kept) {
-        Chunk chunk = kept.scan().chunk();
-        boolean lastWhole = kept instanceof ScanResult.Scanned
-                && chunk.owner() == FileRole.ARCHIVE
-                && session.scans.scanned(chunk) == null;
-        return !session.scans.isCurrent(id, kept.scan()) && !lastWhole;
+    /** An archive's outdated scan stays until all its files are read again, so that other content is noticed at once. */
+    private Set<String> withEarlierChecksums(Set<Chunk> chunks) {
+        List<Span> unread = chunks.stream()
+                .filter(chunk -> chunk.owner() == FileRole.ARCHIVE && session.scans.scanned(chunk) == null)
+                .map(Chunk::span)
+                .toList();
+        return unread.isEmpty()
+                ? Set.of()
+                : Catalog.of(session.ledger, session.state()).filter(Catalog.Entry::whole).near(unread).stream()
+                        .map(Catalog.Entry::id)
+                        .collect(Collectors.toSet());
     }
 
     private CompletableFuture<Void> sweep() {

@@ -2,6 +2,7 @@ package shardproof.control.tasks;
 
 import java.time.Instant;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -65,10 +66,10 @@ public final class ScanCache {
     private final Map<String, Flight> flights = new HashMap<>();
     private final Set<String> checkedPages = new HashSet<>();
 
-    /** By first path, the pages of the scans that this run has forgotten for their age. */
-    private final Map<String, String> rereadPages = new HashMap<>();
+    /** The archive's scans as the ledger had them when this run first needed them. Those since are among the {@link #latest}. */
+    private @Nullable Catalog before;
 
-    /** No read that such a run has spared is older. It stands for the time of a scan that a check has replaced since. */
+    /** No read that a rolling audit has spared is older. It stands for the time of a scan that a check has replaced since. */
     private long oldestSparedMillis;
 
     private BiConsumer<Chunk, Refusal> onFinding = (_, _) -> {};
@@ -116,7 +117,7 @@ public final class ScanCache {
 
     public void beginRun() {
         contradicted.clear();
-        rereadPages.clear();
+        before = null;
         earlier.refresh();
     }
 
@@ -126,6 +127,7 @@ public final class ScanCache {
 
     void unload() {
         latest = null;
+        before = null;
         unchecked.clear();
         checkedPages.clear();
     }
@@ -164,7 +166,7 @@ public final class ScanCache {
                 list,
                 base == null ? null : base.scan().stored(),
                 base == null ? null : base.scan().firstExpiry(),
-                earlierPage(chunk),
+                earlierPages(chunk),
                 tallies && chunk.owner() == FileRole.ARCHIVE,
                 offer == null ? null : offer.skipping());
         String id = id(chunk);
@@ -221,7 +223,10 @@ public final class ScanCache {
                 .reduce(latest.toEpochMilli(), Math::min));
     }
 
-    /** Forgets the archive's scans that a {@link RereadRule} chooses, so that the next round reads their files. */
+    /**
+     * Outdates the archive's scans that a {@link RereadRule} chooses, so that the next round reads their files. Each stays in the
+     * ledger under an id that no chunk has, since those reads must be held against its checksums, perhaps by another leader.
+     */
     public CompletableFuture<Void> reread(double share, Instant since) {
         return session.settle().thenCompose(settled -> {
             Catalog current = Catalog.of(session.ledger, state).filter(each -> isCurrent(each.id(), each.scan()));
@@ -240,11 +245,15 @@ public final class ScanCache {
                                     .filter(flight -> flight.chunk.owner() == FileRole.ARCHIVE)
                                     .mapToLong(flight -> flight.readAtMillis))
                     .reduce(since.toEpochMilli(), Math::min);
-            current.filter(each -> forgotten.contains(each.id()))
-                    .entries()
-                    .forEach(each -> rereadPages.put(
-                            each.segment().span().first(), each.scan().page()));
-            return session.commit(due, part -> new TaskCommand.Forget(session.job.name(), part, List.of()));
+            current.filter(each -> forgotten.contains(each.id())).entries().stream()
+                    .filter(Catalog.Entry::whole)
+                    .forEach(each -> results.keep(
+                            Json.sha256("outdated", each.id(), each.scan().page()),
+                            new KeptResult(FileRole.ARCHIVE, each.scan(), each.readAtMillis())));
+            return session.settle()
+                    .thenCompose(kept ->
+                            session.commit(due, part -> new TaskCommand.Forget(session.job.name(), part, List.of())))
+                    .thenRun(() -> before = null);
         });
     }
 
@@ -435,10 +444,17 @@ public final class ScanCache {
             onFinding.accept(scan.chunk(), scan.otherContent());
         }
         latest(owner).put(scan.chunk().span().first(), id);
-        if (base != null && !base.id().equals(id)) {
+        if (base != null && !base.id().equals(id) && isReplaced(base.scan().chunk(), scan.chunk())) {
             results.drop(base.id());
             latest(owner).remove(base.scan().chunk().span().first(), base.id());
         }
+    }
+
+    /** The archive's scan keeps the checksums of files that have gone to another chunk, until a run has read that one too. */
+    private static boolean isReplaced(Chunk base, Chunk next) {
+        return base.owner() != FileRole.ARCHIVE
+                || (next.span().holds(base.span().first())
+                        && next.span().holds(base.span().last()));
     }
 
     private void report(Chunk chunk, List<Refusal> faults) {
@@ -471,14 +487,26 @@ public final class ScanCache {
         return Stream.concat(Stream.ofNullable(byFirst.lowerEntry(span.first())).map(Map.Entry::getValue), within);
     }
 
-    /** The page of the same archive files under an earlier reading, as before an audit. */
-    private @Nullable String earlierPage(Chunk chunk) {
-        String id = chunk.owner() == FileRole.ARCHIVE
-                ? latest(chunk.owner()).get(chunk.span().first())
-                : null;
-        return id != null && results.find(id) instanceof ScanResult.Scanned scan && !isCurrent(id, scan)
-                ? scan.page()
-                : rereadPages.get(chunk.span().first());
+    /** The pages of all kept scans that may have one of these archive files, under any reading and however the chunks were cut. */
+    private List<String> earlierPages(Chunk chunk) {
+        if (chunk.owner() != FileRole.ARCHIVE) {
+            return List.of();
+        }
+        if (before == null) {
+            before = Catalog.of(session.ledger, state);
+        }
+        return Stream.concat(
+                        before.near(List.of(chunk.span())).stream().map(Catalog.Entry::id),
+                        around(chunk.span(), latest(chunk.owner())))
+                .flatMap(id -> Stream.ofNullable(
+                        results.find(id) instanceof ScanResult.Scanned scan ? new Kept(id, scan) : null))
+                .filter(kept -> kept.scan().chunk().span().mayOverlap(chunk.span()))
+                .sorted(Comparator.comparingLong(
+                                (Kept kept) -> results.readAtMillis(kept.id()).orElse(0))
+                        .thenComparing(Kept::id))
+                .map(kept -> kept.scan().page())
+                .distinct()
+                .toList();
     }
 
     private NavigableMap<String, String> latest(int owner) {

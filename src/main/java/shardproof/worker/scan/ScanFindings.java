@@ -29,9 +29,10 @@ final class ScanFindings implements InputReader.Witness {
     ScanFindings(TaskContext context, TaskStores stores, ScanTask.Scan task) throws IOException {
         this.context = context;
         chunk = task.chunk();
-        if (task.earlierPage() != null) {
+        for (String page : task.earlierPages()) {
             try {
-                ScanPages.read(context.job, stores, task.earlierPage())
+                ScanPages.read(context.job, stores, page).stream()
+                        .filter(entry -> entry.sha256() != null)
                         .forEach(entry -> earlierChecksums.put(entry.file().physical(), entry.sha256()));
             } catch (LostObjectException e) {
                 // The review of the standing verdicts then finds other content, once the whole archive is read.
