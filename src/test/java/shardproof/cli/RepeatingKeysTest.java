@@ -113,6 +113,79 @@ class RepeatingKeysTest {
         site.run("audit", site.job()).expect(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"verify", "export again", "certificate", "withdraw"})
+    void lateRowsThatAreArchivedTwiceDoNotPassOnTheirOwnEarlierVerdict(String step) throws Exception {
+        archive("first", "aab");
+        export("rows", "aab");
+        release();
+        archive("late", "cd");
+        export("rows", "cd");
+        assertThat(site.outcome()).isEqualTo("VERIFIED");
+        if (step.equals("export again")) {
+            export("rows", "dc");
+        } else if (!step.equals("verify")) {
+            site.run("certificate", site.job(), "--shard", 0).expect(0);
+        }
+        if (step.equals("withdraw")) {
+            site.run("withdraw", site.job(), "--shards", 0, "--reason", "unused")
+                    .expect(0);
+        }
+
+        archive("retry", "cd");
+        assertThat(site.outcome()).isNotEqualTo("VERIFIED");
+
+        archive("retry", "");
+        release();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWholeExportThatIsArchivedTwiceIsNoTopUpOfItself(boolean releasedBefore) throws Exception {
+        if (releasedBefore) {
+            archive("first", "a");
+            export("first", "a");
+            site.run("verify", site.job(), "--release", "--shards", 0).expect(0);
+        }
+        archive("late", "cd");
+        export("late", "cd");
+        describe(releasedBefore ? 3 : 2);
+        assertThat(site.outcome()).isEqualTo("VERIFIED");
+        if (!releasedBefore) {
+            site.run("certificate", site.job(), "--shard", 0).expect(0);
+        }
+        describe(2);
+
+        archive("retry", "cd");
+        assertThat(site.outcome()).isEqualTo(releasedBefore ? "row-count" : "MISMATCH");
+
+        archive("retry", "");
+        describe(releasedBefore ? 3 : 2);
+        release();
+    }
+
+    @Test
+    void aCertifiedTopUpIsABaseOnceItsFilesAreGoneAndTakesMoreRowsBefore() throws Exception {
+        archive("first", "a");
+        export("rows", "a");
+        release();
+        for (String file : List.of("second", "third")) {
+            archive(file, "c");
+            export(file, "c");
+            describe(file.equals("second") ? 1 : 2);
+            assertThat(site.outcome()).isEqualTo("VERIFIED");
+            site.run("certificate", site.job(), "--shard", 0).expect(0);
+        }
+        Files.delete(root.resolve("src/shard=0/second.parquet"));
+        Files.delete(root.resolve("src/shard=0/third.parquet"));
+        export("fourth", "c");
+        assertThat(site.outcome()).isEqualTo("unaccounted");
+
+        archive("fourth", "c");
+
+        release();
+    }
+
     @Test
     void aLateRowDoesNotStandInForAReleasedFileThatIsGone() throws Exception {
         archive("first", "ab");

@@ -4,11 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.reconcile.Digest;
 import shardproof.rules.Decision;
+import shardproof.rules.Placing;
 import shardproof.rules.Release;
 import shardproof.rules.ShardState;
 import shardproof.rules.Terms;
@@ -38,9 +43,64 @@ public record SecondCopyRule(Custody custody, Terms terms, String hashKey) {
     public List<Obligation> ofOtherFiles(int shard, Decision.Source source) {
         return custody.open(shard).stream()
                 .filter(this::binds)
-                .filter(owed ->
-                        owed.basis() == null || !owed.basis().source().files().equals(source.files()))
+                .filter(owed -> !hasFiles(owed, source))
                 .toList();
+    }
+
+    /**
+     * Whether the archive may hold the record's rows beside all late ones. A verdict that no gate has passed may not, where keys
+     * repeat: its own late rows still count as late, and no search of keys would notice that the archive has them twice.
+     */
+    boolean admitsBesideLateRows(Provable record) {
+        return new SurplusRule(custody).admits(record) && (!terms.keysRepeat() || hasPassedGate(record));
+    }
+
+    private boolean hasPassedGate(Provable record) {
+        if (record.remainder() != null) {
+            return OutdatingRule.parentsOf(custody, record).anyMatch(this::hasPassedGate);
+        }
+        Decision.Basis basis = record.basis();
+        return record instanceof Obligation
+                || custody.of(record.shard()).stream()
+                        .filter(Obligation::covers)
+                        .anyMatch(owed -> Objects.equals(owed.digest(), record.digest())
+                                || (basis != null && hasFiles(owed, basis.source())));
+    }
+
+    /** The earlier placings under which the job still owes rows that a late one could equal. */
+    public Set<Placing> formerPlacings() {
+        return placedOtherwise()
+                .map(owed -> requireNonNull(owed.terms().placing()))
+                .collect(Collectors.toSet());
+    }
+
+    /**
+     * Null unless the shard has source rows, and may have gained a value of which another shard owes rows. Their copies now count
+     * for this shard, and no digest tells them from those of its own rows.
+     *
+     * @param moves from each of the {@link #formerPlacings} to the job's
+     */
+    public @Nullable Refusal ofGainedValues(int shard, Decision.Source source, List<Placing.Move> moves) {
+        return moves.stream()
+                .filter(move ->
+                        source.exportedRows().count() > 0 && move.gaining().contains(shard))
+                .flatMap(move -> placedOtherwise()
+                        .filter(owed -> move.from().equals(owed.terms().placing())
+                                && owed.shard() != shard
+                                && move.losing().contains(owed.shard())))
+                .findFirst()
+                .map(owed -> new Refusal(
+                        Code.UNACCOUNTED,
+                        "the shard rule or map has changed, so this shard may now have the rows of %s. %s, so give the job its earlier rule or map again%s"
+                                .formatted(SharedCopyRule.nameOf(owed), WHY, SharedCopyRule.withdrawal(owed))))
+                .orElse(null);
+    }
+
+    private Stream<Obligation> placedOtherwise() {
+        return custody.obligations().stream()
+                .filter(owed -> owed.isOpen() && binds(owed))
+                .filter(owed -> owed.terms().placing() != null
+                        && !Objects.equals(owed.terms().placing(), terms.placing()));
     }
 
     /**
@@ -53,7 +113,7 @@ public record SecondCopyRule(Custody custody, Terms terms, String hashKey) {
         List<Obligation> lacking = owed.stream()
                 .filter(each -> custody.lineage(each).stream()
                         .filter(record -> ProofRule.gives(record, terms, hashKey, archive.minus(late)))
-                        .noneMatch(new SurplusRule(custody)::admits))
+                        .noneMatch(this::admitsBesideLateRows))
                 .toList();
         if (erasing && (late.count() > 0 || !lacking.isEmpty())) {
             return new Refusal(
@@ -82,7 +142,8 @@ public record SecondCopyRule(Custody custody, Terms terms, String hashKey) {
     /** Why a shard whose sides differ is no top-up. */
     public static String whyNoTopUp(Digest archive, Digest late) {
         return "it is no top-up, since the archive's %s rows are not exactly the owed ones and the %s late ones. %s"
-                .formatted(archive.count(), late.count(), WHY);
+                        .formatted(archive.count(), late.count(), WHY)
+                + ". Rows that were verified, but never certified or released, count as late and must be in the export";
     }
 
     /** Whether the ledger may have lost a release of the shard, whose copies could pass for those of its late rows. */
@@ -142,6 +203,10 @@ public record SecondCopyRule(Custody custody, Terms terms, String hashKey) {
 
     private boolean binds(Obligation owed) {
         return binds(terms.keysRepeat(), owed);
+    }
+
+    private static boolean hasFiles(Obligation owed, Decision.Source source) {
+        return owed.basis() != null && owed.basis().source().files().equals(source.files());
     }
 
     private static boolean isRelease(Obligation owed) {

@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ import shardproof.rules.Placing;
 public final class SharedCopyRule {
     private final Job job;
     private final Custody own;
+    private final Tables tables;
     private final Home archive;
     private final List<Alike> others;
 
@@ -42,9 +44,22 @@ public final class SharedCopyRule {
             boolean placedAlike,
             ImmutableListMultimap<Integer, Obligation> byShard) {}
 
+    /**
+     * What a gate knows of tables beyond the kept job, since the job file of a request may name them.
+     *
+     * @param compared accepts the shards whose tables this gate compares
+     * @param licensed accepts the job's own releases that have compared a table
+     */
+    public record Tables(IntPredicate compared, Predicate<Obligation> licensed) {}
+
     /** {@code all} has the custodies of all jobs. */
     public SharedCopyRule(Job job, Custody own, List<Custody> all) {
+        this(job, own, all, new Tables(_ -> false, _ -> false));
+    }
+
+    public SharedCopyRule(Job job, Custody own, List<Custody> all, Tables tables) {
         this.job = job;
+        this.tables = tables;
         this.own = own;
         archive = Home.of(job, null, null);
         sources = job.sources().stream()
@@ -187,8 +202,8 @@ public final class SharedCopyRule {
     /** After a release, a table can hold twins of the rows of an unchanged export. Only the job of that release can tell. */
     private boolean isOfOwnFiles(Obligation owed, int shard, Decision.Source source) {
         boolean tableAtStake = owed.kind() == Obligation.Kind.RELEASE
-                && shard < job.shardCount()
-                && job.sources().get(shard).database() != null;
+                && (tables.compared().test(shard)
+                        || (shard < job.shardCount() && job.sources().get(shard).database() != null));
         return (!tableAtStake && haveSameFiles(owed, source))
                 || own.open(shard).stream()
                         .filter(earlier -> !tableAtStake || isReleaseOfTable(earlier))
@@ -197,11 +212,11 @@ public final class SharedCopyRule {
                                         earlier.terms().range(), earlier.terms().columns(), job.range()));
     }
 
-    private static boolean isReleaseOfTable(Obligation owed) {
+    private boolean isReleaseOfTable(Obligation owed) {
         Decision.Source source = sourceOf(owed);
         return owed.kind() == Obligation.Kind.RELEASE
                 && source != null
-                && source.export().database() != null;
+                && (source.export().database() != null || tables.licensed().test(owed));
     }
 
     /** The digests of two jobs' listings have other keys, but the ids of their spans have none. */
@@ -226,13 +241,13 @@ public final class SharedCopyRule {
         return folders.stream().anyMatch(each -> Locations.overlap(each, folder));
     }
 
-    private static String nameOf(Obligation owed) {
+    static String nameOf(Obligation owed) {
         return owed.isBlank()
                 ? "a release of shard %d of the job %s that the ledger has lost".formatted(owed.shard(), owed.job())
                 : ObligationText.describe(owed);
     }
 
-    private static String withdrawal(Obligation owed) {
+    static String withdrawal(Obligation owed) {
         return owed.kind() == Obligation.Kind.RELEASE
                 ? ""
                 : ". If nothing of that shard was deleted, run " + ActAdvice.withdraw(List.of(owed.id()));

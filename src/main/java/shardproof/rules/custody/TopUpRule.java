@@ -21,7 +21,7 @@ import shardproof.task.SelectedSums;
 
 /**
  * When a source that differs from the archive is a top-up. The archive's digest must equal that of the later rows plus
- * a base, and no key may repeat in the archive. Otherwise a full export would pass beside an archive that holds the
+ * a base, and no source row may count in both: no key may repeat in the archive, or else the {@link SecondCopyRule} counts them. Otherwise a full export would pass beside an archive that holds the
  * released rows twice.
  *
  * @param terms those of the job, like {@code hashKey}
@@ -62,7 +62,7 @@ public record TopUpRule(Custody custody, Terms terms, String hashKey) {
                 .flatMap(owed -> custody.lineage(owed).stream())
                 .filter(record -> ProofRule.gives(record, terms, hashKey, archive.minus(later))
                         && record.terms().key().equals(terms.key()))
-                .filter(new SurplusRule(custody)::admits)
+                .filter(new SecondCopyRule(custody, terms, hashKey)::admitsBesideLateRows)
                 .toList();
     }
 

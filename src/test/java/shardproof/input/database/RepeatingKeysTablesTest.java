@@ -88,6 +88,47 @@ class RepeatingKeysTablesTest extends OnNotes {
         assertThat(verifyAndRelease("delete").expect(3).out()).contains("second copy");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theTableThatOnlyTheGatesJobFileNamesIsAtStakeToo(boolean released) throws Exception {
+        describe(EXPORT + ", rows: 600");
+        String withTable = Files.readString(jobFile).replace("name: views", "name: other");
+        if (released) {
+            verifyAndRelease("delete").expect(0);
+            runScript(0);
+            admin.execute("INSERT INTO views " + ALL);
+        }
+        Files.writeString(jobFile, withTable.replaceFirst("database: .*table: views,", ""));
+        run("verify", jobFile).expect(0);
+        Path out = root.resolve("other");
+        run("certificate", jobFile, "--shards", 0, "--out", out).expect(0);
+        Files.writeString(jobFile, withTable);
+
+        Result gate = run("release", out, "--shards", 0, "--job", jobFile, "--sql", "delete", "--out", out);
+
+        assertThat(gate.exitCode() == 0).as(gate::toString).isEqualTo(!released);
+        assertThat((gate.out() + gate.err()).contains("unaccounted")).isEqualTo(released);
+        assertThat(Files.exists(out.resolve("shard-0.sql"))).isEqualTo(!released);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", EXPORT})
+    void lateRowsThatAreArchivedTwiceDoNotPassOnTheirOwnEarlierVerdict(String source) throws Exception {
+        describe(source);
+        verifyAndRelease("delete").expect(0);
+        runScript(0);
+        Files.delete(root.resolve("exports/shard=0/first.parquet"));
+        add("late", OF_TENANT, true);
+        run("verify", jobFile).expect(0);
+        Path retry = root.resolve("history/retry.parquet");
+        Inputs.writeParquet(retry, OF_TENANT, "");
+
+        assertThat(run("verify", jobFile).exitCode()).isNotZero();
+
+        Files.delete(retry);
+        verifyAndRelease("delete").expect(0);
+    }
+
     @Test
     void theGuardNoticesAPairThatHasChanged() throws Exception {
         describe(EXPORT);

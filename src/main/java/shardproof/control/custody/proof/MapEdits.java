@@ -80,14 +80,24 @@ public final class MapEdits {
 
     /** The shards of an earlier placing that may have given a value to another. It reads the evidence area. */
     public static Set<Integer> losing(Placing then, Job job, EvidenceStore evidence) {
+        return since(then, job, evidence).losing();
+    }
+
+    /** The move from an earlier placing to the job's, or the worst one if they cannot be compared. It reads the evidence area. */
+    public static Placing.Move since(Placing then, Job job, EvidenceStore evidence) {
         Placing.Move move;
         try {
-            move = move(then, null, job, null, evidence);
+            move = then.column().equals(job.shardColumn()) ? move(then, null, job, null, evidence) : null;
         } catch (BadInputException e) {
             // Its map was one of values of another type.
             move = null;
         }
-        return move == null ? ContiguousSet.closedOpen(0, then.shardCount()) : move.losing();
+        return move != null
+                ? move
+                : new Placing.Move(
+                        then,
+                        ContiguousSet.closedOpen(0, then.shardCount()),
+                        ContiguousSet.closedOpen(0, job.shardCount()));
     }
 
     private static ShardRule.Spec spec(Placing placing, byte @Nullable [] map, EvidenceStore evidence)

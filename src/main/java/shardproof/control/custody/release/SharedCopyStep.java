@@ -1,5 +1,7 @@
 package shardproof.control.custody.release;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import java.util.HashSet;
@@ -12,6 +14,7 @@ import java.util.stream.Stream;
 import shardproof.control.custody.proof.HomeProofs.AtHomes;
 import shardproof.control.runtime.Futures;
 import shardproof.control.tasks.Session;
+import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.row.Column;
 import shardproof.rules.custody.LastCopyRule;
@@ -42,7 +45,7 @@ final class SharedCopyStep {
     /** Holds each candidate against the obligations with these ids. */
     CompletableFuture<?> inspect(Owing owing, Set<String> untested) {
         foundAtHome.removeAll(untested);
-        var rule = new SharedCopyRule(session.job, session.state().custody(), session.ledger.custodies());
+        var rule = new SharedCopyRule(session.job, session.state().custody(), session.ledger.custodies(), tables());
         if (untested.isEmpty() || rule.kinds().isEmpty()) {
             return Futures.done();
         }
@@ -59,6 +62,16 @@ final class SharedCopyStep {
                     return requireAtHome(
                             owing, rule, here.negate().and(owed -> mayBeOfSameTable(owing, owed)), untested);
                 });
+    }
+
+    private SharedCopyRule.Tables tables() {
+        List<Job.Source> asked =
+                requireNonNullElse(candidates.request.job(), session.job).sources();
+        return new SharedCopyRule.Tables(
+                shard -> shard < asked.size() && asked.get(shard).database() != null,
+                owed -> session.state().shard(owed.shard()).releases().stream()
+                        .anyMatch(release -> release.certificate().equals(owed.certificate())
+                                && !release.tables().isEmpty()));
     }
 
     private CompletableFuture<?> requireAtHome(

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import shardproof.common.Json;
 import shardproof.control.runtime.Futures;
 import shardproof.control.scans.ScanStage;
@@ -44,8 +45,17 @@ record LaterFiles(ScanStage sides) {
         return sumBeside(found, releasedPages(found));
     }
 
-    /** The same for the files that none of the {@code covered} pages lists. */
-    CompletableFuture<CompareResult.Later> sumBeside(ShardComparison found, List<Page> covered) {
+    /** The same for the files that no open obligation covers, be it a certificate or a check. */
+    CompletableFuture<CompareResult.Later> sumUncovered(ShardComparison found) {
+        return sumBeside(
+                found,
+                sides.listing().state().custody().open(found.shard()).stream()
+                        .flatMap(each -> Stream.ofNullable(each.basis()))
+                        .flatMap(basis -> basis.source().pages().stream())
+                        .toList());
+    }
+
+    private CompletableFuture<CompareResult.Later> sumBeside(ShardComparison found, List<Page> covered) {
         ScanStage.Scans scans = found.source().scans();
         if (pagesBeside(scans, covered).isEmpty()) {
             return completedFuture(

@@ -3,24 +3,27 @@ package shardproof.control.custody.run;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
+import shardproof.control.custody.proof.MapEdits;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.scans.ScanStage;
 import shardproof.control.tasks.Session;
 import shardproof.control.verify.ShardComparison;
 import shardproof.ledger.JobState;
-import shardproof.manifest.Page;
 import shardproof.reconcile.Digest;
 import shardproof.rules.Judge;
+import shardproof.rules.Placing;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.SecondCopyRule;
 import shardproof.rules.custody.SharedCopyRule;
+import shardproof.workstore.EvidenceStore;
 
 /** Gathers the facts for the {@link SecondCopyRule} and the {@link SharedCopyRule}, for the shards that are about to pass. */
 record SecondCopyStage(ScanStage sides) {
@@ -32,14 +35,16 @@ record SecondCopyStage(ScanStage sides) {
         JobState job = sides.listing().state();
         var shared = new SharedCopyRule(
                 job.job(), job.custody(), sides.session().ledger.custodies());
+        Supplier<CompletableFuture<List<Placing.Move>>> moves = Suppliers.memoize(this::moves);
         return Futures.each(judged, shard -> {
             // Owed rows would follow the job into this archive whatever its source shows.
             Refusal merged = shared.ofMovedRows(shard);
             CompletableFuture<ShardComparison> reviewed = merged != null
                     ? CompletableFuture.failedFuture(TaskFailedException.finding(merged))
                     : requireNonNull(compared.get(shard))
-                            .thenCompose(
-                                    found -> mayPass(found.facts()) ? review(found, shared) : completedFuture(found));
+                            .thenCompose(found -> mayPass(found.facts())
+                                    ? moves.get().thenCompose(made -> review(found, shared, made))
+                                    : completedFuture(found));
             compared.put(shard, reviewed);
             return reviewed.handle((_, _) -> shard);
         });
@@ -54,12 +59,24 @@ record SecondCopyStage(ScanStage sides) {
         return new SecondCopyRule(job.custody(), job.terms(), job.context().hashKey());
     }
 
-    private CompletableFuture<ShardComparison> review(ShardComparison found, SharedCopyRule shared) {
+    /** From each placing under which rows are owed to the job's. */
+    private CompletableFuture<List<Placing.Move>> moves() {
+        Session session = sides.session();
+        EvidenceStore evidence = session.environment.evidence();
+        return Futures.each(
+                rule().formerPlacings(),
+                placing ->
+                        sides.failures().watch(session.offLoop(() -> MapEdits.since(placing, session.job, evidence))));
+    }
+
+    private CompletableFuture<ShardComparison> review(
+            ShardComparison found, SharedCopyRule shared, List<Placing.Move> moves) {
         // A temporary job passes no gate, and may be an older copy of a kept one.
         if (!sides.listing().state().temporary()) {
             require(shared.ofSource(found.shard(), found.basis().source()));
         }
         SecondCopyRule rule = rule();
+        require(rule.ofGainedValues(found.shard(), found.basis().source(), moves));
         CompletableFuture<Void> accounted = rule.mayLackRelease(found.shard())
                 ? new LaterFiles(sides)
                         .sum(found)
@@ -77,13 +94,9 @@ record SecondCopyStage(ScanStage sides) {
         if (owed.isEmpty()) {
             return completedFuture(found);
         }
-        List<Page> covered = job.custody().open(shard).stream()
-                .flatMap(each -> Stream.ofNullable(each.basis()))
-                .flatMap(basis -> basis.source().pages().stream())
-                .toList();
         boolean erasing = session.ledger.openErasures(job).selectors().stream()
                 .anyMatch(list -> list.concerns(session.job, shard));
-        return new LaterFiles(sides).sumBeside(found, covered).thenApply(late -> {
+        return new LaterFiles(sides).sumUncovered(found).thenApply(late -> {
             require(rule.refusal(owed, archive, late.rows(), erasing));
             return found;
         });

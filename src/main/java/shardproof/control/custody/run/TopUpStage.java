@@ -131,6 +131,7 @@ final class TopUpStage {
                         return Futures.done();
                     }
                     return candidate(found.join())
+                            .thenCompose(this::countingFilesOnce)
                             .thenCompose(first -> first.fits() ? withoutErasedRows(first) : besideStoppedScript(first))
                             .thenAccept(candidate -> {
                                 if (session.job.keysRepeat()) {
@@ -235,6 +236,22 @@ final class TopUpStage {
                                         && rule.needsNoErasure(found.shard(), requireNonNull(it.holds()))))
                         .map(it -> new Candidate(found, later, it, false))
                         .orElseGet(() -> upon.apply(remainders)));
+    }
+
+    /** A certificate's or check's files count as later ones, although its rows may be the base. Where keys repeat, only this shows it. */
+    private CompletableFuture<Candidate> countingFilesOnce(Candidate candidate) {
+        if (!session.job.keysRepeat() || !candidate.fits()) {
+            return completedFuture(candidate);
+        }
+        ShardComparison found = candidate.found();
+        TopUp parts = candidate.topUp();
+        return laterFiles
+                .sumUncovered(found)
+                .thenApply(late -> late.rows().equals(parts.later())
+                                || !rule.bases(found.shard(), parts.base().plus(parts.later()), late.rows())
+                                        .isEmpty()
+                        ? candidate
+                        : new Candidate(found, candidate.later(), null, false));
     }
 
     /** Refuses later rows that an erasure has taken. Those that an acceptance has let in again are part of a base that it holds. */
