@@ -73,7 +73,11 @@ class Cataloguer(Custodian):
         job = self._neighbour.job(live=False)
         self._neighbour.put(NEIGHBOURS_FILE, sound_files()[NEIGHBOURS_FILE])
         self._verify_other(job)
-        reply = self._call("check", {"job": job, "claims": [{"shard": 0}], "waive": waivers.REASON}, about=job["name"])
+        body = {"job": job, "claims": [{"shard": 0}], "waive": waivers.REASON}
+        risks: list[str] = []
+        reply = self._call("check", body, about=job["name"])
+        while risks != (risks := waivers.named(reply["outcomes"][0].get("refusal"))) and risks:
+            reply = self._call("check", body | {"risks": risks}, about=job["name"])
         outcome = reply["outcomes"][0]
         answer: Json = {"refusal": outcome.get("refusal"), "code": outcome.get("code")}
         waivers.note_given_up(answer, reply)

@@ -102,8 +102,12 @@ class HttpClient(Client):
 
     def _call(self, entry: Json, path: str, body: Json, timeout_s: float, key: str | None = None) -> Json:
         reply = self._api.call(path, body, timeout_s, key)
-        if path == "check" and waivers.is_called_for(entry, reply["outcomes"][0].get("refusal")):
-            reply = self._api.call(path, body | {"waive": waivers.REASON}, timeout_s)
+        risks: list[str] = []
+        # Another table can come to be at risk between a refusal and its waiver.
+        while path == "check" and waivers.is_called_for(entry, refusal := reply["outcomes"][0].get("refusal")):
+            if risks == (risks := waivers.named(refusal)):
+                break
+            reply = self._api.call(path, body | {"waive": waivers.REASON, "risks": risks}, timeout_s)
             waivers.note_given_up(entry, reply)
         return reply
 
@@ -241,8 +245,11 @@ class CommandClient(Client):
 
     def run_gate(self, entry: Json, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
         ended = self.run(entry, *arguments)
-        if ended.returncode == 1 and waivers.is_called_for(entry, ended.stderr):
-            return self.run(entry, *arguments, f"--waive={waivers.REASON}")
+        risks: list[str] = []
+        while ended.returncode == 1 and waivers.is_called_for(entry, ended.stderr):
+            if risks == (risks := waivers.named(ended.stderr)):
+                break
+            ended = self.run(entry, *arguments, f"--waive={waivers.REASON}", *(f"--risk={risk}" for risk in risks))
         return ended
 
     def run(self, entry: Json, *arguments: str | Path) -> subprocess.CompletedProcess[str]:

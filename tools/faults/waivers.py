@@ -28,6 +28,11 @@ def is_called_for(entry: Json, refusal: str | None) -> bool:
     return bool(found)
 
 
+def named(refusal: str | None) -> list[str]:
+    """The last copies that a refusal advises to waive. A waiver has to name them as they were shown."""
+    return sorted(set(re.findall(r"--risk (last-copy:\S+:[0-9a-f]+)", refusal or "")))
+
+
 def note_given_up(entry: Json, reply: Json) -> None:
     """A refusal names one table, but the waiver gives up all that are unproved. Older waivers come with it."""
     columns = {column for waiver in reply.get("waivers", []) for column in waiver["act"].get("columns", [])}

@@ -332,7 +332,7 @@ public sealed interface Request<R> {
      *     no deletion
      * @param places as in {@link Verify}
      * @param waive why the caller gives up whatever the job does not compare, even if an obligation owes it
-     * @param risks the only ones that the waiver answers, as refusals name them. Without any it answers one kind of risk.
+     * @param risks the only ones that the waiver answers, as refusals name them. Without any it answers nothing.
      * @param sql with {@code release}, the script to write for each shard's table. The receipt names it for a {@link ManifestNode}.
      * @param id random, and new for each command. A repeat under the same id goes on with the slices of a table that are read.
      */

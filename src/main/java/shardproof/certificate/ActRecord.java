@@ -1,5 +1,7 @@
 package shardproof.certificate;
 
+import com.google.common.collect.ImmutableSortedMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param unproved those of the obligations that may have lost rows when {@code erase --gone} accepted them
  * @param jobs those in whose archives an erasure has looked for its rows
  * @param risks the names of those that a waiver answers
+ * @param obligationsByRisk the obligations that it gives up for each of those risks
  */
 public record ActRecord(
         String id,
@@ -37,8 +40,9 @@ public record ActRecord(
         @Nullable Boolean exact,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unproved,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> jobs,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> risks) {
-    private static final Statement<ActRecord> STATEMENT = new Statement<>("act", ActRecord.class);
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> risks,
+@JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> obligationsByRisk) {
+ private static final Statement<ActRecord> STATEMENT = new Statement<>("act", ActRecord.class);
 
     public ActRecord {
         obligations = List.copyOf(obligations);
@@ -46,6 +50,7 @@ public record ActRecord(
         unproved = List.copyOf(requireNonNullElse(unproved, List.of()));
         jobs = List.copyOf(requireNonNullElse(jobs, List.of()));
         risks = List.copyOf(requireNonNullElse(risks, List.of()));
+obligationsByRisk = ImmutableSortedMap.copyOf(requireNonNullElse(obligationsByRisk, Map.<String, List<String>>of()));
     }
 
     /** As the record of an erasure in these jobs, whose rows may be only a lower bound. */
@@ -63,25 +68,24 @@ public record ActRecord(
                 keptUntil,
                 counted ? null : false,
                 unproved,
-                named,
-                risks);
+                named, risks, obligationsByRisk);
     }
 
     public ActRecord withKeptUntil(LocalDate day) {
         return new ActRecord(
-                id, job, by, at, act, reason, obligations, columns, rows, day, exact, unproved, jobs, risks);
+                id, job, by, at, act, reason, obligations, columns, rows, day, exact, unproved, jobs, risks, obligationsByRisk);
     }
 
     /** As the record of an {@code erase --gone} that has found a difference. */
     public ActRecord accepting(List<String> losing) {
         return new ActRecord(
-                id, job, by, at, act, reason, obligations, columns, rows, keptUntil, false, losing, jobs, risks);
+                id, job, by, at, act, reason, obligations, columns, rows, keptUntil, false, losing, jobs, risks, obligationsByRisk);
     }
 
-    /** As the record of a waiver of these risks. */
-    public ActRecord waiving(List<String> names) {
+    /** As the record of a waiver that gives up these obligations, by the names of the risks. */
+    public ActRecord waiving(Map<String, List<String>> byRisk) {
         return new ActRecord(
-                id, job, by, at, act, reason, obligations, columns, rows, keptUntil, exact, unproved, jobs, names);
+                id, job, by, at, act, reason, obligations, columns, rows, keptUntil, exact, unproved, jobs, List.copyOf(byRisk.keySet()), byRisk);
     }
 
     /** The text that is signed. */

@@ -19,14 +19,14 @@ final class WaiveOption {
             names = "--waive",
             paramLabel = "REASON",
             description =
-                    "Give up whatever the job does not compare, even if an earlier archive owes it. This is a signed act.")
+                    "Accept the risks that --risk names, such as the last copy of an owed column. This is a signed act.")
     @Nullable
     String reason;
 
     @Option(
             names = "--risk",
             paramLabel = "NAME",
-            description = "Limit the waiver to this risk, as the refusal names it. Repeat the option for each.")
+            description = "A risk to waive, exactly as the refusal names it. Repeat the option for each.")
     String[] risks = {};
 
     /** Asks the gate, and reports the waivers that it has recorded. Their records are saved in {@code folder}, if there is one. */

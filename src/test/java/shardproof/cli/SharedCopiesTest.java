@@ -1,5 +1,6 @@
 package shardproof.cli;
 
+import shardproof.control.ShownRisks;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -164,16 +165,10 @@ class SharedCopiesTest {
 
         assertStopped(second);
 
-        assertThat(site.run(
-                                        "verify",
-                                        second,
-                                        "--release",
-                                        "--shards",
-                                        0,
-                                        "--waive",
-                                        "unrelated",
-                                        "--risk",
-                                        "shared-copy:j")
+        Object[] release = {"verify", second, "--release", "--shards", 0};
+        String refusal = site.run(release).err();
+        assertThat(refusal.contains("--risk shared-copy:j:")).isEqualTo(!linked);
+        assertThat(site.run(ShownRisks.options(refusal, release))
                                 .exitCode()
                         == 0)
                 .isEqualTo(!linked);

@@ -115,8 +115,8 @@ public final class MemorySite implements AutoCloseable {
 
     public Reply.Checked gate(boolean release, @Nullable String waiver) {
         verify();
-        return service.call(
-                new Request.Check(job(), List.of(new Request.Claim(0, null, null)), release).withWaiver(waiver));
+        var request = new Request.Check(job(), List.of(new Request.Claim(0, null, null)), release);
+        return waiver == null ? service.call(request) : ShownRisks.waive(service::call, request, waiver);
     }
 
     public JobStatus audit() {

@@ -23,11 +23,19 @@ public final class SiteActs {
                 .isNull();
     }
 
-    /** Fetches a shard's certificate with {@code --waive}, and returns that act. */
+    /** Fetches a shard's certificate with a waiver of the risks that the gate shows, and returns that act. */
     public static ActRecord waive(Site site, int shard) {
+        Reply.Checked checked = ShownRisks.waive(site::call,
+                new Request.Check(site.job(), List.of(new Request.Claim(shard, null, null)), false, true), "another table");
+        assertThat(checked.outcomes().getFirst().refusal()).isNull();
+        return checked.waivers().getFirst().act();
+    }
+
+    /** The same with a waiver of a risk that the shard does not have. */
+    public static ActRecord waiveNothing(Site site, int shard) {
         Reply.Checked checked =
                 site.call(new Request.Check(site.job(), List.of(new Request.Claim(shard, null, null)), false, true)
-                        .withWaiver("another table"));
+                        .withWaiver("another table", "stolen-key"));
         assertThat(checked.outcomes().getFirst().refusal()).isNull();
         return checked.waivers().getFirst().act();
     }

@@ -333,7 +333,7 @@ public class StoredFormatsTest {
     private void makeEveryRecordOfCustody(Path folder) throws IOException {
         try (LocalService service = LocalService.open(folder, store, 2)) {
             service.call(new Request.Check(null, List.of(new Request.Claim(0, null, null)), false, true)
-                    .withWaiver("nothing else counts"));
+                    .withWaiver("nothing else counts", "stolen-key"));
             JobState notes = ledgerIn(folder).state("notes");
             String certificate = notes.custody().open(0).getLast().id();
             Reply.Auditing audit = service.call(new Request.Audit(notes.job(), null, null, false));

@@ -2,6 +2,7 @@ package shardproof.rules.custody;
 
 import java.util.Collection;
 import java.util.List;
+import shardproof.common.Code;
 import shardproof.common.Refusal;
 
 /**
@@ -10,10 +11,17 @@ import shardproof.common.Refusal;
  * @param subject the job of a last or shared copy, the folder of a silent source, and otherwise empty
  * @param obligations those that a waiver has to name
  * @param columns those that they could lose
- * @param refusal it advises {@code --waive REASON}, after which the {@link WaiverScope} puts the names of the risks, or else another try
+ * @param refusal unless the risk {@link #isUnknown}, it advises {@code --waive REASON}, after which the {@link WaiverScope} puts the
+ *     names of the risks
+ * @param losses the ids of the acts that have accepted a loss, since one obligation can lose rows many times
  */
 public record Risk(
-        Kind kind, String subject, Collection<Obligation> obligations, List<String> columns, Refusal refusal) {
+        Kind kind,
+        String subject,
+        Collection<Obligation> obligations,
+        List<String> columns,
+        Refusal refusal,
+        List<String> losses) {
 
     /** A reason that is good for one of these says nothing about the others. */
     public enum Kind {
@@ -38,8 +46,19 @@ public record Risk(
         }
     }
 
-    /** What the operator calls it, and a waiver records. */
+    public Risk(Kind kind, String subject, Collection<Obligation> obligations, List<String> columns, Refusal refusal) {
+        this(kind, subject, obligations, columns, refusal, List.of());
+    }
+
+    /** What a waiver records. The operator gives it with a mark of all that is at risk under it. */
     public String name() {
         return kind.nameFor(subject);
+    }
+
+    /** Whether the gate could not look. Nothing may be wrong then, so nobody is advised to give anything up. */
+    boolean isUnknown() {
+        return kind == Kind.SILENT_SOURCE
+                || refusal.code() == Code.TRY_AGAIN
+                || refusal.code().isOutage();
     }
 }

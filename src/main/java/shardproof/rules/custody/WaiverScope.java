@@ -4,79 +4,105 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import java.util.Collection;
-import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.common.Sha256;
 import shardproof.job.ShardSet;
 
 /**
- * The risks that one gate has found, and which of them the caller's waiver answers. A waiver that names risks answers just those.
- * One that names none answers a gate whose risks are of one kind, unless its reason has served for another kind. It never answers
- * a silent source, since any outage makes one, or a shared copy, which puts at risk rows that the job does compare. See journal/named-risks.md.
+ * The risks that one gate has found, and which of them the caller's waiver answers. A refusal gives each risk a label, which ends in
+ * a mark of the obligations and columns at stake. A waiver answers only the labels that it names, and so only what its giver was
+ * shown. See journal/marked-risks.md.
  */
 public final class WaiverScope {
-    private static final String NEEDS_NAMES = ". Also, this waiver needs --risk, since a reason alone serves for only"
-            + " one kind of risk, and never for a shared copy or a source that does not answer";
-
-    private static final Set<Risk.Kind> ONLY_BY_NAME = Set.of(Risk.Kind.SILENT_SOURCE, Risk.Kind.SHARED_COPY);
+    private static final int MARK_DIGITS = 12;
 
     private final boolean given;
     private final Set<String> named;
     private final ListMultimap<Integer, Risk> risks = ArrayListMultimap.create();
 
-    /** Those that the waiver's reason has stood for, or would now. */
-    private final Set<Risk.Kind> kinds = EnumSet.noneOf(Risk.Kind.class);
+    /** By shard, its risks by their labels. A gate asks many times, and a job has thousands of obligations. */
+    private final Map<Integer, Map<String, List<Risk>>> labelled = new HashMap<>();
 
-    /** {@code reason} is null if the caller gives no waiver. {@code earlier} are the job's. */
-    public WaiverScope(@Nullable String reason, Collection<String> named, Waivers earlier) {
+    /** {@code reason} is null if the caller gives no waiver. */
+    public WaiverScope(@Nullable String reason, Collection<String> named) {
         given = reason != null;
-        this.named = Set.copyOf(named);
-        if (reason != null && named.isEmpty()) {
-            kinds.addAll(earlier.kindsWaivedFor(reason));
-        }
+        this.named = given ? Set.copyOf(named) : Set.of();
     }
 
-    public void add(int shard, Risk risk) {
+    public synchronized void add(int shard, Risk risk) {
         risks.put(shard, risk);
-        kinds.add(risk.kind());
+        labelled.remove(shard);
     }
 
-    /** What a waiver has to record if the shard passes. */
-    public List<Risk> risksOf(int shard) {
-        return List.copyOf(risks.get(shard));
+    /** Those that the waiver answers, and has to record if the shard passes. */
+    public List<Risk> answered(int shard) {
+        return byLabel(shard).entrySet().stream()
+                .filter(each -> named.contains(each.getKey()))
+                .flatMap(each -> each.getValue().stream())
+                .toList();
     }
 
-    /** Null if the waiver answers all of the shard's risks. A refusal tells of them all, unless it only asks for another try. */
+    /** Null if the waiver answers all of the shard's risks. What the gate could not find out comes before any advice to waive. */
     public @Nullable Refusal refusal(int shard) {
-        List<Risk> all = risksOf(shard);
-        return all.stream()
-                .filter(risk -> !answers(risk))
+        Map<String, List<Risk>> all = byLabel(shard);
+        List<Map.Entry<String, List<Risk>>> open = all.entrySet().stream()
+                .filter(each -> !named.contains(each.getKey()))
+                .toList();
+        if (open.isEmpty()) {
+            return null;
+        }
+        return open.stream()
+                .flatMap(each -> each.getValue().stream()
+                        .filter(Risk::isUnknown)
+                        .map(risk -> risk.refusal()
+                                .withReason(risk.refusal().reason() + " (risk " + ActAdvice.quoted(each.getKey())
+                                        + ", which concerns " + describe(each.getValue()) + ")")))
                 .findFirst()
-                .map(Risk::refusal)
-                .map(first -> first.code() == Code.TRY_AGAIN ? first : complete(first, all))
-                .orElse(null);
+                .orElseGet(() -> complete(open.getFirst().getValue().getFirst().refusal(), all));
     }
 
-    private boolean answers(Risk risk) {
-        return given
-                && (named.isEmpty()
-                        ? kinds.size() == 1 && !ONLY_BY_NAME.contains(risk.kind())
-                        : named.contains(risk.name()));
+    private synchronized Map<String, List<Risk>> byLabel(int shard) {
+        return labelled.computeIfAbsent(shard, _ -> {
+            Map<String, List<Risk>> byLabel = new LinkedHashMap<>();
+            Multimaps.asMap(Multimaps.index(risks.get(shard), Risk::name))
+                    .values()
+                    .forEach(alike -> byLabel.put(label(alike), alike));
+            return byLabel;
+        });
     }
 
-    private Refusal complete(Refusal first, List<Risk> all) {
-        ListMultimap<String, Risk> byName = Multimaps.index(all, Risk::name);
-        boolean several = byName.keySet().size() > 1 || shardsOf(all).size() > 1;
-        String list = Multimaps.asMap(byName).values().stream()
-                .map(WaiverScope::describe)
-                .collect(Collectors.joining("; "));
-        return first.withReason(first.reason().replace(ActAdvice.WAIVE, ActAdvice.waive(byName.keySet()))
+    /** These risks have one name. A stolen key puts no obligation at stake, so its label never changes. */
+    private static String label(List<Risk> alike) {
+        String stakes = alike.stream()
+                .flatMap(risk -> Stream.of(
+                                risk.obligations().stream().map(owed -> "obligation " + owed.id()),
+                                risk.columns().stream().map(column -> "column " + column),
+                                risk.losses().stream().map(act -> "act " + act))
+                        .flatMap(words -> words))
+                .distinct()
+                .sorted()
+                .collect(Collectors.joining("\n"));
+        String name = alike.getFirst().name();
+        return stakes.isEmpty() ? name : name + ":" + Sha256.hex(stakes).substring(0, MARK_DIGITS);
+    }
+
+    private Refusal complete(Refusal first, Map<String, List<Risk>> all) {
+        List<Risk> each = all.values().stream().flatMap(List::stream).toList();
+        boolean several = each.size() > 1
+                || shardsOf(each).size() > 1
+                || each.getFirst().columns().size() > 1;
+        String list = all.values().stream().map(WaiverScope::describe).collect(Collectors.joining("; "));
+        return first.withReason(first.reason().replace(ActAdvice.WAIVE, ActAdvice.waive(all.keySet()))
                 + (several ? ". Also, note that this waiver gives up all of this: " + list : "")
-                + (given && named.isEmpty() ? NEEDS_NAMES : ""));
+                + (given ? ", and the waiver that was given does not name all of that" : ""));
     }
 
     /** These risks have one name. */

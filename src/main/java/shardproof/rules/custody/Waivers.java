@@ -1,5 +1,7 @@
 package shardproof.rules.custody;
 
+import com.google.common.collect.Maps;
+import java.util.Map;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableListMultimap;
@@ -25,21 +27,41 @@ public final class Waivers {
     /** By the SHA-256 of a certificate's statement. */
     private final ImmutableListMultimap<String, Given> byVerdict;
 
-    private final List<Given> all = new ArrayList<>();
+    
 
     /**
      * @param ids the obligations that it names
-     * @param risks the {@link Risk#name}s in its statement. Earlier versions recorded none.
+     * @param byRisk the same by the {@link Risk#name}s in its statement
      */
-    private record Given(String reason, Set<String> ids, Supplier<List<String>> risks) {
+    private record Given(Set<String> ids, Supplier<Function<String, @Nullable Set<String>>> byRisk) {
         Given(Act act) {
-            this(act.reason(), Set.copyOf(act.obligations()), Suppliers.memoize(() -> risksIn(act)));
+            this(Set.copyOf(act.obligations()), Suppliers.memoize(() -> byRisk(act.record())));
         }
 
-        boolean answers(Risk.Kind kind, String subject) {
-            return risks.get().isEmpty()
-                    ? kind == Risk.Kind.LAST_COPY || kind == Risk.Kind.ACCEPTED_LOSS
-                    : risks.get().contains(kind.nameFor(subject));
+        /** Null for a risk that it does not answer. */
+        @Nullable
+        Set<String> idsFor(Risk.Kind kind, String subject) {
+            return byRisk.get().apply(kind.nameFor(subject));
+        }
+
+        /**
+         * Releases up to 0.9.0 had one list of obligations for all risks. It is exact for risks of one kind, whose subjects share no
+         * obligation, and says nothing otherwise. Up to 0.8.0 a waiver named no risk, and there were only two kinds.
+         */
+        private static Function<String, @Nullable Set<String>> byRisk(ActRecord record) {
+            if (!record.obligationsByRisk().isEmpty()) {
+                return Map.copyOf(Maps.transformValues(record.obligationsByRisk(), Set::copyOf))::get;
+            }
+            Set<String> ids = Set.copyOf(record.obligations());
+            if (record.risks().isEmpty()) {
+                return name -> Risk.Kind.LAST_COPY.has(name) || Risk.Kind.ACCEPTED_LOSS.has(name) ? ids : null;
+            }
+            boolean exact = Stream.of(Risk.Kind.values())
+                            .filter(kind -> kind != Risk.Kind.STOLEN_KEY)
+                            .filter(kind -> record.risks().stream().anyMatch(kind::has))
+                            .count()
+                    <= 1;
+            return name -> exact && record.risks().contains(name) ? ids : null;
         }
     }
 
@@ -49,7 +71,7 @@ public final class Waivers {
         for (Act act : acts) {
             if (act.type() == Act.Type.WAIVE) {
                 var given = new Given(act);
-                all.add(given);
+                
                 act.verdicts().forEach(verdict -> waived.put(verdict, given));
             } else if (act.type() == Act.Type.WITHDRAW && !waived.isEmpty()) {
                 act.obligations().stream()
@@ -75,35 +97,19 @@ public final class Waivers {
     public Predicate<Obligation> namedFor(String certificate, Risk.Kind kind, Function<Obligation, String> subject) {
         List<Given> given = givenFor(certificate);
         return owed -> given.stream()
-                .anyMatch(each -> each.ids().contains(owed.id()) && each.answers(kind, subject.apply(owed)));
+                .map(each -> each.idsFor(kind, subject.apply(owed)))
+.anyMatch(ids -> ids != null && ids.contains(owed.id()));
     }
 
     /** Whether the waivers for this certificate's verdict name the risk, and each of its obligations. */
     public boolean cover(String certificate, Risk risk) {
-        return givenFor(certificate).stream().anyMatch(each -> each.answers(risk.kind(), risk.subject()))
+        return givenFor(certificate).stream().anyMatch(each -> each.idsFor(risk.kind(), risk.subject()) != null)
                 && risk.obligations().stream().allMatch(namedFor(certificate, risk.kind(), _ -> risk.subject()));
-    }
-
-    /** The kinds of risk for which this reason has ever been given. */
-    List<Risk.Kind> kindsWaivedFor(String reason) {
-        List<String> names = all.stream()
-                .filter(each -> each.reason().equals(reason))
-                .flatMap(each -> each.risks().get().stream())
-                .toList();
-        return Stream.of(Risk.Kind.values())
-                .filter(kind -> names.stream().anyMatch(kind::has))
-                .toList();
     }
 
     private List<Given> givenFor(String certificate) {
         return byVerdict.isEmpty() ? List.of() : byVerdict.get(Sha256.hex(certificate));
     }
 
-    private static List<String> risksIn(Act act) {
-        try {
-            return ActRecord.parse(act.statement()).risks();
-        } catch (BadEvidenceException e) {
-            throw new IllegalStateException("an act in the ledger cannot be read", e);
-        }
-    }
+    
 }

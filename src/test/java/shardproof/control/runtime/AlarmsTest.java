@@ -1,5 +1,6 @@
 package shardproof.control.runtime;
 
+import shardproof.control.ShownRisks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 
@@ -50,8 +51,7 @@ class AlarmsTest extends OnErasures {
                 gone(3);
             }
             case "waived" ->
-                site.call(new Request.Check(site.job(), List.of(new Request.Claim(0, null, null)), true)
-                        .withWaiver("meant"));
+                ShownRisks.waive(site::call, new Request.Check(site.job(), List.of(new Request.Claim(0, null, null)), true), "meant");
             default -> site.delete("source");
         }
         site.verify();

@@ -1,5 +1,6 @@
 package shardproof.input.database;
 
+import shardproof.control.ShownRisks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -85,7 +86,7 @@ class RepeatedReleaseTest extends OnNotes {
         assertNoRowIsLicensedWhileTheTableIsAside(standIn);
 
         assertThat(refusal("--sql=delete")).isEqualTo("released-rows-at-risk");
-        release(0, "--sql=delete", "--waive", "given up");
+        release(0, ShownRisks.options(release(1, "--sql=delete").toString(), "--sql=delete"));
         runScript(0);
         assertThat(rowsLeft()).isZero();
     }

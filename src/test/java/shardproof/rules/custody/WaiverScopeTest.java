@@ -1,5 +1,12 @@
 package shardproof.rules.custody;
 
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+import shardproof.common.Json;
+import java.util.function.UnaryOperator;
+import java.util.Map;
+import shardproof.control.ShownRisks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -16,61 +23,75 @@ import shardproof.common.Refusal;
 class WaiverScopeTest {
     private static final String CERTIFICATE = "a statement";
     private static final Obligation OWED = Owings.owed(Owings.job("notes", ""), Obligation.Kind.RELEASE, 0);
-    private static final Waivers NONE = new Waivers(List.of(), _ -> null);
+    private static final Obligation LATER = Owings.owed(Owings.job("notes", ""), Obligation.Kind.RELEASE, 1);
+    private static final Refusal AT_RISK = new Refusal(Code.RELEASED_ROWS_AT_RISK, "at risk; " + ActAdvice.WAIVE);
 
     @ParameterizedTest
     @EnumSource
-    void aReasonAloneAnswersOneKindOfRiskAndNoSilentSourceOrSharedCopy(Risk.Kind kind) throws BadEvidenceException {
-        boolean needsNoName = kind != Risk.Kind.SILENT_SOURCE && kind != Risk.Kind.SHARED_COPY;
-        assertThat(passes(new WaiverScope("why", List.of(), NONE), kind)).isEqualTo(needsNoName);
+    void aReasonAloneOrANameWithoutItsMarkAnswersNothing(Risk.Kind kind) {
+        assertThat(refusal(List.of(), risk(kind))).isNotNull();
+        assertThat(refusal(List.of(risk(kind).name()), risk(kind))).isNotNull();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aLabelAnswersJustItsRisk(Risk.Kind kind) {
+        List<String> shown = shown(risk(kind));
+        Waivers recorded = recorded(record -> record.waiving(Map.of(risk(kind).name(), List.of(OWED.id()))));
+        assertThat(refusal(shown, risk(kind))).isNull();
+        assertThat(recorded.cover(CERTIFICATE, risk(kind))).isTrue();
         for (Risk.Kind other : othersThan(kind)) {
-            assertThat(passes(new WaiverScope("why", List.of(), NONE), kind, other))
-                    .isFalse();
-            assertThat(passes(
-                            new WaiverScope(
-                                    "why", List.of(), recorded(risk(other).name())),
-                            kind))
-                    .isFalse();
-            assertThat(passes(
-                            new WaiverScope(
-                                    "new", List.of(), recorded(risk(other).name())),
-                            kind))
-                    .isEqualTo(needsNoName);
+            assertThat(refusal(shown, risk(other))).isNotNull();
+            assertThat(refusal(shown, risk(kind), risk(other))).isNotNull();
+            assertThat(recorded.cover(CERTIFICATE, risk(other))).isFalse();
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aLabelAnswersNoFurtherObligationColumnOrLoss(Risk.Kind kind) {
+        List<String> shown = shown(risk(kind));
+
+        assertThat(refusal(shown, risk(kind), new Risk(kind, "", List.of(LATER), List.of(), AT_RISK))).isNotNull();
+        assertThat(refusal(shown, new Risk(kind, "", List.of(OWED), List.of("body"), AT_RISK))).isNotNull();
+        assertThat(refusal(shown, new Risk(kind, "", List.of(OWED), List.of(), AT_RISK, List.of("a2")))).isNotNull();
+        assertThat(refusal(shown, risk(kind), risk(kind))).isNull();
     }
 
     @Test
-    void theKindsOfAllShardsCount() {
-        var scope = new WaiverScope("why", List.of(), NONE);
-        scope.add(1, risk(Risk.Kind.ACCEPTED_LOSS));
+    void nothingIsAdvisedWhileARiskIsUnknown() {
+        var outage = new Risk(Risk.Kind.LAST_COPY, "far", List.of(LATER), List.of(), new Refusal(Code.CREDENTIALS, "403"));
 
-        assertThat(passes(scope, Risk.Kind.LAST_COPY)).isFalse();
-        assertThat(scope.refusal(2)).isNull();
+        Refusal refusal = requireNonNull(refusal(List.of(), risk(Risk.Kind.LAST_COPY), outage));
+
+        assertThat(refusal.code()).isEqualTo(Code.CREDENTIALS);
+        assertThat(refusal.reason()).doesNotContain(ActAdvice.WAIVE);
+        assertThat(refusal(shown(outage), outage)).isNull();
     }
 
     @ParameterizedTest
     @EnumSource
-    void aNameAnswersJustItsRisk(Risk.Kind kind) throws BadEvidenceException {
-        String name = risk(kind).name();
-        assertThat(passes(new WaiverScope("why", List.of(name), NONE), kind)).isTrue();
-        assertThat(recorded(name).cover(CERTIFICATE, risk(kind))).isTrue();
-        for (Risk.Kind other : othersThan(kind)) {
-            assertThat(passes(new WaiverScope("why", List.of(name), NONE), other))
-                    .isFalse();
-            assertThat(recorded(name).cover(CERTIFICATE, risk(other))).isFalse();
-        }
-    }
-
-    @ParameterizedTest
-    @EnumSource
-    void aWaiverOfAnEarlierVersionKeepsWhatItCouldMean(Risk.Kind kind) throws BadEvidenceException {
-        assertThat(recorded().cover(CERTIFICATE, risk(kind)))
+    void aWaiverWithoutRisksKeepsWhatItCouldMean(Risk.Kind kind) {
+        assertThat(recorded(record -> record).cover(CERTIFICATE, risk(kind)))
                 .isEqualTo(kind == Risk.Kind.LAST_COPY || kind == Risk.Kind.ACCEPTED_LOSS);
     }
 
-    private static boolean passes(WaiverScope scope, Risk.Kind... kinds) {
-        Stream.of(kinds).forEach(kind -> scope.add(0, risk(kind)));
-        return scope.refusal(0) == null;
+    @Test
+    void oneListOfObligationsServesOnlyOneKindOfRisk() {
+        Risk lastCopy = risk(Risk.Kind.LAST_COPY);
+
+        assertThat(withOneList("last-copy:", "last-copy:other", "stolen-key").cover(CERTIFICATE, lastCopy)).isTrue();
+        assertThat(withOneList("last-copy:", "silent-source:").cover(CERTIFICATE, lastCopy)).isFalse();
+    }
+
+    private static List<String> shown(Risk risk) {
+        return List.of(ShownRisks.in(requireNonNull(refusal(List.of(), risk)).reason()));
+    }
+
+    private static @Nullable Refusal refusal(List<String> named, Risk... risks) {
+        var scope = new WaiverScope("why", named);
+        Stream.of(risks).forEach(risk -> scope.add(0, risk));
+        return scope.refusal(0);
     }
 
     private static List<Risk.Kind> othersThan(Risk.Kind kind) {
@@ -79,15 +100,21 @@ class WaiverScopeTest {
 
     /** All kinds concern the same obligation. */
     private static Risk risk(Risk.Kind kind) {
-        return new Risk(kind, "", List.of(OWED), List.of(), new Refusal(Code.RELEASED_ROWS_AT_RISK, "at risk"));
+        return new Risk(kind, "", List.of(OWED), List.of(), AT_RISK);
     }
 
-    private static Waivers recorded(String... risks) throws BadEvidenceException {
+    /** As 0.9.0 recorded it. */
+    private static Waivers withOneList(String... risks) {
+        return recorded(record -> Json.MAPPER.treeToValue(
+                Json.MAPPER.<ObjectNode>valueToTree(record).set("risks", Json.MAPPER.valueToTree(risks)), ActRecord.class));
+    }
+
+    private static Waivers recorded(UnaryOperator<ActRecord> naming) {
         Act act = ActRule.act(
                 new ActRule.Decree("a1", Act.Type.WAIVE, "notes", "ann", "now", "why"),
                 List.of(OWED),
                 List.of(),
                 List.of(CERTIFICATE));
-        return new Waivers(List.of(act.stating(ActRecord.parse(act.statement()).waiving(List.of(risks)))), _ -> null);
+        return new Waivers(List.of(act.stating(naming.apply(act.record()))), _ -> null);
     }
 }

@@ -1,5 +1,6 @@
 package shardproof.control.custody.release;
 
+import com.google.common.collect.Multimaps;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -260,12 +261,12 @@ final class CustodyStep {
         return Statements.release(owed, state, claim.liveRows(), databases.table(shard), stamp);
     }
 
-    /** Whether the caller gives a waiver, and those that are recorded for the shard do not name all that it puts at risk. */
+    /** Whether the caller's waiver answers a risk of the shard for which none is recorded. */
     private boolean needsWaiver(int shard, Custody custody) {
         String certificate = candidates.certificate(shard);
-        return request.waive() != null
+        return !request.risks().isEmpty()
                 && !(custody.waivers().anyFor(certificate)
-                        && candidates.waiver.risksOf(shard).stream()
+                        && candidates.waiver.answered(shard).stream()
                                 .allMatch(risk -> custody.waivers().cover(certificate, risk)));
     }
 
@@ -277,7 +278,7 @@ final class CustodyStep {
             return null;
         }
         List<Risk> risks = waived.stream()
-                .flatMap(shard -> candidates.waiver.risksOf(shard).stream())
+                .flatMap(shard -> candidates.waiver.answered(shard).stream())
                 .toList();
         Map<String, Obligation> atRisk = new LinkedHashMap<>();
         risks.forEach(risk -> risk.obligations().forEach(owed -> atRisk.put(owed.id(), owed)));
@@ -296,8 +297,10 @@ final class CustodyStep {
                                         .flatMap(shard -> candidates.export(shard).settings().uncompared().stream()))
                         .toList(),
                 Lists.transform(waived, candidates::certificate));
-        return act.stating(Statements.record(act)
-                .waiving(risks.stream().map(Risk::name).distinct().toList()));
+        Map<String, List<String>> byRisk = new LinkedHashMap<>();
+        Multimaps.asMap(Multimaps.index(risks, Risk::name)).forEach((name, alike) -> byRisk.put(name,
+                alike.stream().flatMap(risk -> risk.obligations().stream()).map(Obligation::id).distinct().toList()));
+        return act.stating(Statements.record(act).waiving(byRisk));
     }
 
     private Obligation.Kind kind() {

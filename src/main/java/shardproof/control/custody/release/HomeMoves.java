@@ -69,8 +69,12 @@ final class HomeMoves {
                 .map(candidates::certificate)
                 .map(waivers::namedFor)
                 .toList();
-        Predicate<Obligation> waived =
-                owed -> candidates.request.waive() != null || named.stream().anyMatch(ids -> ids.test(owed.id()));
+        Set<String> waivedNow = shards.stream()
+                .flatMap(shard -> candidates.waiver.answered(shard).stream())
+                .flatMap(risk -> risk.obligations().stream())
+                .map(Obligation::id)
+                .collect(Collectors.toSet());
+        Predicate<Obligation> waived = owed -> waivedNow.contains(owed.id()) || named.stream().anyMatch(ids -> ids.test(owed.id()));
         List<Page> pages = shards.stream()
                 .flatMap(shard -> candidates.basis(shard).source().pages().stream())
                 .toList();

@@ -53,8 +53,17 @@ public final class LossStep {
             }
             Refusal plain = refusal(custody, loss);
             Refusal refusal = unread ? plain.withReason(plain.reason() + NAME_THE_TABLE) : plain;
-            candidates.waiver.add(shard, new Risk(Risk.Kind.ACCEPTED_LOSS, "", loss.releases(), List.of(), refusal));
+            candidates.waiver.add(shard, new Risk(Risk.Kind.ACCEPTED_LOSS, "", loss.releases(), List.of(), refusal, acceptances(custody, loss)));
         }
+    }
+
+    /** The ids of the acts that have given up rows of these releases. */
+    private static List<String> acceptances(Custody custody, GoneRule.Loss loss) {
+        Set<String> releases = loss.releases().stream().map(Obligation::id).collect(Collectors.toSet());
+        return Statements.erasures(custody).stream()
+                .filter(act -> !Collections.disjoint(releases, act.unproved()))
+                .map(ActRecord::id)
+                .toList();
     }
 
     private Refusal refusal(Custody custody, GoneRule.Loss loss) {

@@ -113,8 +113,7 @@ final class ReplicaStep {
         var refusal = new Refusal(
                 Code.ARCHIVE_EXPIRES,
                 "the cleared source " + source + " does not answer, and replication could carry its"
-                        + " deletion to the files that the archive has under the same names. Try again once it answers,"
-                        + " or give --waive REASON if its store is gone for good");
+                        + " deletion to the files that the archive has under the same names. Try again once it answers");
         var risk = new Risk(Risk.Kind.SILENT_SOURCE, source, clearedBy.get(source), List.of(), refusal);
         if (!session.state().custody().waivers().cover(candidates.certificate(shard), risk)) {
             candidates.waiver.add(shard, risk);

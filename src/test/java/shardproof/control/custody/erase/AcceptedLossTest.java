@@ -1,5 +1,6 @@
 package shardproof.control.custody.erase;
 
+import shardproof.control.ShownRisks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 import static shardproof.control.Site.source;
@@ -77,7 +78,7 @@ class AcceptedLossTest extends OnErasures {
 
         keepsTheSource();
         var release = new Request.Check(site.job(), List.of(new Request.Claim(0, null, null)), true, false);
-        assertThat(site.call(release.withWaiver("meant"))
+        assertThat(ShownRisks.waive(site::call, release, "meant")
                         .waivers()
                         .getFirst()
                         .act()

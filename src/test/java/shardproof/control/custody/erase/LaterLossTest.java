@@ -18,7 +18,7 @@ class LaterLossTest extends OnErasures {
         site.move("source", "aside");
         passes();
         lose(3);
-        assertThat(SiteActs.waive(site, 0).obligations()).isEmpty();
+        assertThat(SiteActs.waiveNothing(site, 0).obligations()).isEmpty();
 
         site.move("aside", "source");
         site.verify();

@@ -1,5 +1,6 @@
 package shardproof.control.custody.export;
 
+import shardproof.control.ShownRisks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
@@ -66,8 +67,7 @@ class StolenKeyTest extends OnSite {
         assertThat(refused.err()).contains(STOLEN);
         onJob("audit").expect(0);
 
-        onJob("verify", "--shard=0", "--release", "--waive=the thief cannot write rows")
-                .expect(0);
+        onJob("verify", "--shard=0", "--release", "--waive=the thief cannot write rows", "--risk=stolen-key").expect(0);
         site.delete("source/shard=0");
         onJob("audit").expect(0);
     }
@@ -91,8 +91,7 @@ class StolenKeyTest extends OnSite {
         String waiver = "--waive=the thief cannot write rows";
         onJob("verify", "--shard=0", "--release", waiver).expect(3);
         onJob("verify", "--shard=0", "--release", waiver, "--risk=stolen-key").expect(3);
-        onJob("verify", "--shard=0", "--release", waiver, "--risk=stolen-key", "--risk=accepted-loss")
-                .expect(0);
+        onJob("verify", ShownRisks.options(refused.err(), "--shard=0", "--release")).expect(0);
     }
 
     @ParameterizedTest

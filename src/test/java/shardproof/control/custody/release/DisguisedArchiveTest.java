@@ -65,7 +65,7 @@ class DisguisedArchiveTest extends OnSite {
     void aWaiverThatNamedNothingFreesNoLastCopy() throws IOException {
         releaseFirstJob("first");
         verifySecondJob("moved/", "emea.parquet", "body");
-        assertThat(SiteActs.waive(site, 0).obligations()).isEmpty();
+        assertThat(SiteActs.waiveNothing(site, 0).obligations()).isEmpty();
 
         assertGate(true);
     }

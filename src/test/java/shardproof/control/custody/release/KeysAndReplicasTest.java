@@ -1,5 +1,6 @@
 package shardproof.control.custody.release;
 
+import shardproof.control.ShownRisks;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -643,7 +644,7 @@ class KeysAndReplicasTest {
         assertRefused(ofReplica, "s3://src/export/ does not answer");
 
         var waiving = new Request.Check(ofReplica, List.of(new Request.Claim(0, null, null)), false);
-        assertThat(service.call(waiving.withWaiver("shut down", SILENT_SOURCE)).waivers())
+        assertThat(ShownRisks.waive(service::call, waiving, "shut down").waivers())
                 .hasSize(1);
         assertRefused(ofReplica, null);
         failureOfSource = null;
@@ -666,34 +667,36 @@ class KeysAndReplicasTest {
         for (Request.Check other :
                 List.of(waiving.withWaiver("another table"), waiving.withWaiver("another table", "last-copy:source"))) {
             var checked = service.call(other);
-            assertThat(checked.outcomes().getFirst().refusal()).contains("--risk " + SILENT_SOURCE);
+            assertThat(checked.outcomes().getFirst().refusal()).contains(SILENT_SOURCE).doesNotContain("--waive");
             assertThat(checked.waivers()).isEmpty();
         }
-        assertThat(service.call(waiving.withWaiver("shut down", SILENT_SOURCE)).waivers())
+        assertThat(ShownRisks.waive(service::call, waiving, "shut down").waivers())
                 .hasSize(1);
         assertRefused(later, null);
     }
 
     @Test
-    @KnownBug("a waiver for two risks of one job excuses the obligations that it names from both")
+    
     void rowsThatAWaiverNamesForASilentSourceStillHaveALastCopy() throws IOException {
         for (int id = 1; id <= 2; id++) {
             put("src/export/" + id, row(id));
             put("lake/rows/" + id, row(id));
             checkState(check(verify("source", "src/export/", "lake/rows/")) == null);
         }
-        put("other/dump/1", row(1));
-        put("arc/export/1", row(1));
-        Job later = verify("later", "other/dump/", "arc/export/", ", keptUntil: 2120-01-01");
+        put("other/dump/7", row(7)); put("arc/export/7", row(7)); Job later = verify("later", "other/dump/", "arc/export/", ", keptUntil: 2120-01-01");
         failureOfSource = Answer.error(403, "InvalidAccessKeyId");
         bucket("lake").objects().remove("rows/2.parquet");
-        var waiving = new Request.Check(later, List.of(new Request.Claim(0, null, null)), false)
-                .withWaiver("shut down, and the second row may go", SILENT_SOURCE, "last-copy:source");
-        checkState(service.call(waiving).waivers().getFirst().act().risks().size() == 2);
+        var waiving = new Request.Check(later, List.of(new Request.Claim(0, null, null)),  false);
+        String[] silent = ShownRisks.in(service.call(waiving));
+        String[] both = ShownRisks.in(service.call(waiving.withWaiver("shut down", silent)));
+        Map<String, List<String>> givenUp = service.call(waiving.withWaiver("shut down, and the second row may go", both)).waivers().getFirst().act().obligationsByRisk();
+        assertThat(givenUp.get(SILENT_SOURCE)).hasSize(2);
+        assertThat(givenUp.get("last-copy:source")).hasSize(1);
+        assertThat(check(later)).isNull();
 
         bucket("lake").objects().remove("rows/1.parquet");
 
-        assertThat(check(later)).isNotNull();
+ assertThat(check(later)).isNotNull();
     }
 
     private Answer answer(LoopbackS3.Request request) {

@@ -724,8 +724,8 @@ class OnlyCopiesTest extends OnSite {
     void aWithdrawalEndsTheWaiverOfItsCertificate() throws IOException {
         site.write("cold/all", allRows());
         site.verifyAs(lossy("archive/"));
-        SiteActs.waive(site, 0);
-        SiteActs.withdraw(site, "lossy", 0);
+        SiteActs.waiveNothing(site, 0);
+SiteActs.withdraw(site, "lossy", 0);
         site.write("job.yaml", Site.JOB);
         clear(Way.RELEASE);
 
