@@ -1,12 +1,12 @@
 package shardproof.certificate;
 
-import com.google.common.collect.ImmutableSortedMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.ImmutableSortedMap;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +41,8 @@ public record ActRecord(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unproved,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> jobs,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> risks,
-@JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> obligationsByRisk) {
- private static final Statement<ActRecord> STATEMENT = new Statement<>("act", ActRecord.class);
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> obligationsByRisk) {
+    private static final Statement<ActRecord> STATEMENT = new Statement<>("act", ActRecord.class);
 
     public ActRecord {
         obligations = List.copyOf(obligations);
@@ -50,7 +50,8 @@ public record ActRecord(
         unproved = List.copyOf(requireNonNullElse(unproved, List.of()));
         jobs = List.copyOf(requireNonNullElse(jobs, List.of()));
         risks = List.copyOf(requireNonNullElse(risks, List.of()));
-obligationsByRisk = ImmutableSortedMap.copyOf(requireNonNullElse(obligationsByRisk, Map.<String, List<String>>of()));
+        obligationsByRisk =
+                ImmutableSortedMap.copyOf(requireNonNullElse(obligationsByRisk, Map.<String, List<String>>of()));
     }
 
     /** As the record of an erasure in these jobs, whose rows may be only a lower bound. */
@@ -68,24 +69,68 @@ obligationsByRisk = ImmutableSortedMap.copyOf(requireNonNullElse(obligationsByRi
                 keptUntil,
                 counted ? null : false,
                 unproved,
-                named, risks, obligationsByRisk);
+                named,
+                risks,
+                obligationsByRisk);
     }
 
     public ActRecord withKeptUntil(LocalDate day) {
         return new ActRecord(
-                id, job, by, at, act, reason, obligations, columns, rows, day, exact, unproved, jobs, risks, obligationsByRisk);
+                id,
+                job,
+                by,
+                at,
+                act,
+                reason,
+                obligations,
+                columns,
+                rows,
+                day,
+                exact,
+                unproved,
+                jobs,
+                risks,
+                obligationsByRisk);
     }
 
     /** As the record of an {@code erase --gone} that has found a difference. */
     public ActRecord accepting(List<String> losing) {
         return new ActRecord(
-                id, job, by, at, act, reason, obligations, columns, rows, keptUntil, false, losing, jobs, risks, obligationsByRisk);
+                id,
+                job,
+                by,
+                at,
+                act,
+                reason,
+                obligations,
+                columns,
+                rows,
+                keptUntil,
+                false,
+                losing,
+                jobs,
+                risks,
+                obligationsByRisk);
     }
 
     /** As the record of a waiver that gives up these obligations, by the names of the risks. */
     public ActRecord waiving(Map<String, List<String>> byRisk) {
         return new ActRecord(
-                id, job, by, at, act, reason, obligations, columns, rows, keptUntil, exact, unproved, jobs, List.copyOf(byRisk.keySet()), byRisk);
+                id,
+                job,
+                by,
+                at,
+                act,
+                reason,
+                obligations,
+                columns,
+                rows,
+                keptUntil,
+                exact,
+                unproved,
+                jobs,
+                List.copyOf(byRisk.keySet()),
+                byRisk);
     }
 
     /** The text that is signed. */

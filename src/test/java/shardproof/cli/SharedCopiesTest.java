@@ -1,6 +1,5 @@
 package shardproof.cli;
 
-import shardproof.control.ShownRisks;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.KnownBug;
+import shardproof.control.ShownRisks;
 import tools.jackson.databind.JsonNode;
 
 /** Two jobs never count on one archived copy of equal rows. Each file has one row. */
@@ -168,9 +168,7 @@ class SharedCopiesTest {
         Object[] release = {"verify", second, "--release", "--shards", 0};
         String refusal = site.run(release).err();
         assertThat(refusal.contains("--risk shared-copy:j:")).isEqualTo(!linked);
-        assertThat(site.run(ShownRisks.options(refusal, release))
-                                .exitCode()
-                        == 0)
+        assertThat(site.run(ShownRisks.options(refusal, release)).exitCode() == 0)
                 .isEqualTo(!linked);
     }
 

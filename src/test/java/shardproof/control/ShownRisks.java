@@ -33,12 +33,15 @@ public final class ShownRisks {
     public static Object[] options(String refusal, Object... others) {
         return Stream.concat(
                         Stream.of(others),
-                        Stream.concat(Stream.of("--waive=meant"), Stream.of(in(refusal)).map(risk -> "--risk=" + risk)))
+                        Stream.concat(
+                                Stream.of("--waive=meant"),
+                                Stream.of(in(refusal)).map(risk -> "--risk=" + risk)))
                 .toArray();
     }
 
     /** Asks the gate, and then again with a waiver of what it has shown. */
-    public static Reply.Checked waive(Function<Request.Check, Reply.Checked> gate, Request.Check request, String reason) {
+    public static Reply.Checked waive(
+            Function<Request.Check, Reply.Checked> gate, Request.Check request, String reason) {
         return gate.apply(request.withWaiver(reason, in(gate.apply(request))));
     }
 }

@@ -25,8 +25,10 @@ public final class SiteActs {
 
     /** Fetches a shard's certificate with a waiver of the risks that the gate shows, and returns that act. */
     public static ActRecord waive(Site site, int shard) {
-        Reply.Checked checked = ShownRisks.waive(site::call,
-                new Request.Check(site.job(), List.of(new Request.Claim(shard, null, null)), false, true), "another table");
+        Reply.Checked checked = ShownRisks.waive(
+                site::call,
+                new Request.Check(site.job(), List.of(new Request.Claim(shard, null, null)), false, true),
+                "another table");
         assertThat(checked.outcomes().getFirst().refusal()).isNull();
         return checked.waivers().getFirst().act();
     }

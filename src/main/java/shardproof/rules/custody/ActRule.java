@@ -132,7 +132,10 @@ public final class ActRule {
                 rows,
                 null,
                 null,
-                List.of(), List.of(), List.of(), Map.of());
+                List.of(),
+                List.of(),
+                List.of(),
+                Map.of());
         return new Act(
                 decree.id(),
                 decree.type(),

@@ -1,13 +1,12 @@
 package shardproof.rules.custody;
 
-import com.google.common.collect.Maps;
-import java.util.Map;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ListMultimap;
-import java.util.ArrayList;
+import com.google.common.collect.Maps;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -16,7 +15,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.certificate.ActRecord;
-import shardproof.certificate.BadEvidenceException;
 import shardproof.common.Sha256;
 
 /**
@@ -26,8 +24,6 @@ import shardproof.common.Sha256;
 public final class Waivers {
     /** By the SHA-256 of a certificate's statement. */
     private final ImmutableListMultimap<String, Given> byVerdict;
-
-    
 
     /**
      * @param ids the obligations that it names
@@ -71,7 +67,7 @@ public final class Waivers {
         for (Act act : acts) {
             if (act.type() == Act.Type.WAIVE) {
                 var given = new Given(act);
-                
+
                 act.verdicts().forEach(verdict -> waived.put(verdict, given));
             } else if (act.type() == Act.Type.WITHDRAW && !waived.isEmpty()) {
                 act.obligations().stream()
@@ -98,7 +94,7 @@ public final class Waivers {
         List<Given> given = givenFor(certificate);
         return owed -> given.stream()
                 .map(each -> each.idsFor(kind, subject.apply(owed)))
-.anyMatch(ids -> ids != null && ids.contains(owed.id()));
+                .anyMatch(ids -> ids != null && ids.contains(owed.id()));
     }
 
     /** Whether the waivers for this certificate's verdict name the risk, and each of its obligations. */
@@ -110,6 +106,4 @@ public final class Waivers {
     private List<Given> givenFor(String certificate) {
         return byVerdict.isEmpty() ? List.of() : byVerdict.get(Sha256.hex(certificate));
     }
-
-    
 }

@@ -1,6 +1,5 @@
 package shardproof.control.runtime;
 
-import shardproof.control.ShownRisks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 
@@ -23,6 +22,7 @@ import shardproof.cli.client.JobSummary;
 import shardproof.cli.output.StatusReport;
 import shardproof.control.Auditor;
 import shardproof.control.Row;
+import shardproof.control.ShownRisks;
 import shardproof.control.Site;
 import shardproof.control.SiteActs;
 import shardproof.control.custody.erase.OnErasures;
@@ -51,7 +51,10 @@ class AlarmsTest extends OnErasures {
                 gone(3);
             }
             case "waived" ->
-                ShownRisks.waive(site::call, new Request.Check(site.job(), List.of(new Request.Claim(0, null, null)), true), "meant");
+                ShownRisks.waive(
+                        site::call,
+                        new Request.Check(site.job(), List.of(new Request.Claim(0, null, null)), true),
+                        "meant");
             default -> site.delete("source");
         }
         site.verify();

@@ -1,12 +1,12 @@
 package shardproof.input.database;
 
-import shardproof.control.ShownRisks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.control.ShownRisks;
 import shardproof.oracle.DuckDb;
 
 /** What an earlier release has licensed is licensed again only as far as it still holds. */

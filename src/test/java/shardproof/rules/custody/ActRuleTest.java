@@ -111,7 +111,8 @@ class ActRuleTest {
                         null,
                         List.of(),
                         List.of(),
-                        List.of(), Map.of()));
+                        List.of(),
+                        Map.of()));
     }
 
     /** Each word is a kind, and perhaps a colon and a state. */

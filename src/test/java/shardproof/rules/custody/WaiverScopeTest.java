@@ -1,23 +1,22 @@
 package shardproof.rules.custody;
 
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.node.ObjectNode;
-import shardproof.common.Json;
-import java.util.function.UnaryOperator;
-import java.util.Map;
-import shardproof.control.ShownRisks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import shardproof.certificate.ActRecord;
-import shardproof.certificate.BadEvidenceException;
 import shardproof.common.Code;
+import shardproof.common.Json;
 import shardproof.common.Refusal;
+import shardproof.control.ShownRisks;
+import tools.jackson.databind.node.ObjectNode;
 
 /** No waiver that is given for one risk answers another, in its own gate or in a later one. */
 class WaiverScopeTest {
@@ -52,15 +51,19 @@ class WaiverScopeTest {
     void aLabelAnswersNoFurtherObligationColumnOrLoss(Risk.Kind kind) {
         List<String> shown = shown(risk(kind));
 
-        assertThat(refusal(shown, risk(kind), new Risk(kind, "", List.of(LATER), List.of(), AT_RISK))).isNotNull();
-        assertThat(refusal(shown, new Risk(kind, "", List.of(OWED), List.of("body"), AT_RISK))).isNotNull();
-        assertThat(refusal(shown, new Risk(kind, "", List.of(OWED), List.of(), AT_RISK, List.of("a2")))).isNotNull();
+        assertThat(refusal(shown, risk(kind), new Risk(kind, "", List.of(LATER), List.of(), AT_RISK)))
+                .isNotNull();
+        assertThat(refusal(shown, new Risk(kind, "", List.of(OWED), List.of("body"), AT_RISK)))
+                .isNotNull();
+        assertThat(refusal(shown, new Risk(kind, "", List.of(OWED), List.of(), AT_RISK, List.of("a2"))))
+                .isNotNull();
         assertThat(refusal(shown, risk(kind), risk(kind))).isNull();
     }
 
     @Test
     void nothingIsAdvisedWhileARiskIsUnknown() {
-        var outage = new Risk(Risk.Kind.LAST_COPY, "far", List.of(LATER), List.of(), new Refusal(Code.CREDENTIALS, "403"));
+        var outage =
+                new Risk(Risk.Kind.LAST_COPY, "far", List.of(LATER), List.of(), new Refusal(Code.CREDENTIALS, "403"));
 
         Refusal refusal = requireNonNull(refusal(List.of(), risk(Risk.Kind.LAST_COPY), outage));
 
@@ -80,8 +83,10 @@ class WaiverScopeTest {
     void oneListOfObligationsServesOnlyOneKindOfRisk() {
         Risk lastCopy = risk(Risk.Kind.LAST_COPY);
 
-        assertThat(withOneList("last-copy:", "last-copy:other", "stolen-key").cover(CERTIFICATE, lastCopy)).isTrue();
-        assertThat(withOneList("last-copy:", "silent-source:").cover(CERTIFICATE, lastCopy)).isFalse();
+        assertThat(withOneList("last-copy:", "last-copy:other", "stolen-key").cover(CERTIFICATE, lastCopy))
+                .isTrue();
+        assertThat(withOneList("last-copy:", "silent-source:").cover(CERTIFICATE, lastCopy))
+                .isFalse();
     }
 
     private static List<String> shown(Risk risk) {
@@ -106,7 +111,8 @@ class WaiverScopeTest {
     /** As 0.9.0 recorded it. */
     private static Waivers withOneList(String... risks) {
         return recorded(record -> Json.MAPPER.treeToValue(
-                Json.MAPPER.<ObjectNode>valueToTree(record).set("risks", Json.MAPPER.valueToTree(risks)), ActRecord.class));
+                Json.MAPPER.<ObjectNode>valueToTree(record).set("risks", Json.MAPPER.valueToTree(risks)),
+                ActRecord.class));
     }
 
     private static Waivers recorded(UnaryOperator<ActRecord> naming) {

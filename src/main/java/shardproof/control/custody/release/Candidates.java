@@ -53,8 +53,7 @@ final class Candidates {
                 .map(Request.Claim::shard)
                 .filter(shard -> isShard(shard) && before.shard(shard).verdict() == Verdict.VERIFIED)
                 .forEach(shard -> bases.put(shard, standing(shard)));
-        waiver = new WaiverScope(
-                request.waive(), request.risks());
+        waiver = new WaiverScope(request.waive(), request.risks());
         for (int shard : shards()) {
             Refusal stolen = StolenKeyRule.ofGate(before.context().keyStolen(), before.shard(shard));
             if (stolen != null) {

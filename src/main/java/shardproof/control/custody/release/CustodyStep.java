@@ -1,10 +1,10 @@
 package shardproof.control.custody.release;
 
-import com.google.common.collect.Multimaps;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.HashMap;
@@ -298,8 +298,14 @@ final class CustodyStep {
                         .toList(),
                 Lists.transform(waived, candidates::certificate));
         Map<String, List<String>> byRisk = new LinkedHashMap<>();
-        Multimaps.asMap(Multimaps.index(risks, Risk::name)).forEach((name, alike) -> byRisk.put(name,
-                alike.stream().flatMap(risk -> risk.obligations().stream()).map(Obligation::id).distinct().toList()));
+        Multimaps.asMap(Multimaps.index(risks, Risk::name))
+                .forEach((name, alike) -> byRisk.put(
+                        name,
+                        alike.stream()
+                                .flatMap(risk -> risk.obligations().stream())
+                                .map(Obligation::id)
+                                .distinct()
+                                .toList()));
         return act.stating(Statements.record(act).waiving(byRisk));
     }
 

@@ -74,7 +74,8 @@ final class HomeMoves {
                 .flatMap(risk -> risk.obligations().stream())
                 .map(Obligation::id)
                 .collect(Collectors.toSet());
-        Predicate<Obligation> waived = owed -> waivedNow.contains(owed.id()) || named.stream().anyMatch(ids -> ids.test(owed.id()));
+        Predicate<Obligation> waived =
+                owed -> waivedNow.contains(owed.id()) || named.stream().anyMatch(ids -> ids.test(owed.id()));
         List<Page> pages = shards.stream()
                 .flatMap(shard -> candidates.basis(shard).source().pages().stream())
                 .toList();

@@ -53,7 +53,15 @@ public final class LossStep {
             }
             Refusal plain = refusal(custody, loss);
             Refusal refusal = unread ? plain.withReason(plain.reason() + NAME_THE_TABLE) : plain;
-            candidates.waiver.add(shard, new Risk(Risk.Kind.ACCEPTED_LOSS, "", loss.releases(), List.of(), refusal, acceptances(custody, loss)));
+            candidates.waiver.add(
+                    shard,
+                    new Risk(
+                            Risk.Kind.ACCEPTED_LOSS,
+                            "",
+                            loss.releases(),
+                            List.of(),
+                            refusal,
+                            acceptances(custody, loss)));
         }
     }
 

@@ -1,6 +1,5 @@
 package shardproof.control.custody.erase;
 
-import shardproof.control.ShownRisks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 import static shardproof.control.Site.source;
@@ -16,6 +15,7 @@ import shardproof.api.Request;
 import shardproof.certificate.ActRecord;
 import shardproof.common.Code;
 import shardproof.control.Row;
+import shardproof.control.ShownRisks;
 import shardproof.control.Site;
 import shardproof.ledger.Command;
 import shardproof.ledger.VerdictCommand;

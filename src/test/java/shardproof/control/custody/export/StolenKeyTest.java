@@ -1,6 +1,5 @@
 package shardproof.control.custody.export;
 
-import shardproof.control.ShownRisks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
@@ -15,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.cli.Result;
 import shardproof.control.OnSite;
 import shardproof.control.Row;
+import shardproof.control.ShownRisks;
 import shardproof.control.Site;
 import shardproof.control.custody.erase.UnlistedAdvice;
 
@@ -67,7 +67,8 @@ class StolenKeyTest extends OnSite {
         assertThat(refused.err()).contains(STOLEN);
         onJob("audit").expect(0);
 
-        onJob("verify", "--shard=0", "--release", "--waive=the thief cannot write rows", "--risk=stolen-key").expect(0);
+        onJob("verify", "--shard=0", "--release", "--waive=the thief cannot write rows", "--risk=stolen-key")
+                .expect(0);
         site.delete("source/shard=0");
         onJob("audit").expect(0);
     }
@@ -91,7 +92,8 @@ class StolenKeyTest extends OnSite {
         String waiver = "--waive=the thief cannot write rows";
         onJob("verify", "--shard=0", "--release", waiver).expect(3);
         onJob("verify", "--shard=0", "--release", waiver, "--risk=stolen-key").expect(3);
-        onJob("verify", ShownRisks.options(refused.err(), "--shard=0", "--release")).expect(0);
+        onJob("verify", ShownRisks.options(refused.err(), "--shard=0", "--release"))
+                .expect(0);
     }
 
     @ParameterizedTest

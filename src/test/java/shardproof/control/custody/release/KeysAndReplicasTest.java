@@ -1,6 +1,5 @@
 package shardproof.control.custody.release;
 
-import shardproof.control.ShownRisks;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -42,6 +41,7 @@ import shardproof.common.KnownBug;
 import shardproof.common.Refusal;
 import shardproof.control.Auditor;
 import shardproof.control.LocalService;
+import shardproof.control.ShownRisks;
 import shardproof.control.tasks.ManifestInspector;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
@@ -667,7 +667,9 @@ class KeysAndReplicasTest {
         for (Request.Check other :
                 List.of(waiving.withWaiver("another table"), waiving.withWaiver("another table", "last-copy:source"))) {
             var checked = service.call(other);
-            assertThat(checked.outcomes().getFirst().refusal()).contains(SILENT_SOURCE).doesNotContain("--waive");
+            assertThat(checked.outcomes().getFirst().refusal())
+                    .contains(SILENT_SOURCE)
+                    .doesNotContain("--waive");
             assertThat(checked.waivers()).isEmpty();
         }
         assertThat(ShownRisks.waive(service::call, waiving, "shut down").waivers())
@@ -676,27 +678,33 @@ class KeysAndReplicasTest {
     }
 
     @Test
-    
     void rowsThatAWaiverNamesForASilentSourceStillHaveALastCopy() throws IOException {
         for (int id = 1; id <= 2; id++) {
             put("src/export/" + id, row(id));
             put("lake/rows/" + id, row(id));
             checkState(check(verify("source", "src/export/", "lake/rows/")) == null);
         }
-        put("other/dump/7", row(7)); put("arc/export/7", row(7)); Job later = verify("later", "other/dump/", "arc/export/", ", keptUntil: 2120-01-01");
+        put("other/dump/7", row(7));
+        put("arc/export/7", row(7));
+        Job later = verify("later", "other/dump/", "arc/export/", ", keptUntil: 2120-01-01");
         failureOfSource = Answer.error(403, "InvalidAccessKeyId");
         bucket("lake").objects().remove("rows/2.parquet");
-        var waiving = new Request.Check(later, List.of(new Request.Claim(0, null, null)),  false);
+        var waiving = new Request.Check(later, List.of(new Request.Claim(0, null, null)), false);
         String[] silent = ShownRisks.in(service.call(waiving));
         String[] both = ShownRisks.in(service.call(waiving.withWaiver("shut down", silent)));
-        Map<String, List<String>> givenUp = service.call(waiving.withWaiver("shut down, and the second row may go", both)).waivers().getFirst().act().obligationsByRisk();
+        Map<String, List<String>> givenUp = service.call(
+                        waiving.withWaiver("shut down, and the second row may go", both))
+                .waivers()
+                .getFirst()
+                .act()
+                .obligationsByRisk();
         assertThat(givenUp.get(SILENT_SOURCE)).hasSize(2);
         assertThat(givenUp.get("last-copy:source")).hasSize(1);
         assertThat(check(later)).isNull();
 
         bucket("lake").objects().remove("rows/1.parquet");
 
- assertThat(check(later)).isNotNull();
+        assertThat(check(later)).isNotNull();
     }
 
     private Answer answer(LoopbackS3.Request request) {

@@ -725,7 +725,7 @@ class OnlyCopiesTest extends OnSite {
         site.write("cold/all", allRows());
         site.verifyAs(lossy("archive/"));
         SiteActs.waiveNothing(site, 0);
-SiteActs.withdraw(site, "lossy", 0);
+        SiteActs.withdraw(site, "lossy", 0);
         site.write("job.yaml", Site.JOB);
         clear(Way.RELEASE);
 

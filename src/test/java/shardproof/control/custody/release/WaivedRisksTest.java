@@ -1,16 +1,16 @@
 package shardproof.control.custody.release;
 
-import java.util.stream.Stream;
-import shardproof.control.ShownRisks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.common.Code;
 import shardproof.control.Row;
+import shardproof.control.ShownRisks;
 import shardproof.control.Site;
 import shardproof.control.custody.export.OnRestores;
 
@@ -47,10 +47,11 @@ class WaivedRisksTest extends OnRestores {
                 "body of the job notes (shards 0-2)");
         var check = new Request.Check(site.job(), List.of(new Request.Claim(0, null, null)), false);
         String[] shown = ShownRisks.in(site.call(check));
-        String[] another = Stream.of(shown).filter(risk -> risk.startsWith("last-copy:another:")).toArray(String[]::new);
-        Site.assertRefused(site.call(check.withWaiver("not mounted", another))
-                        .outcomes()
-                        .getFirst(),
+        String[] another = Stream.of(shown)
+                .filter(risk -> risk.startsWith("last-copy:another:"))
+                .toArray(String[]::new);
+        Site.assertRefused(
+                site.call(check.withWaiver("not mounted", another)).outcomes().getFirst(),
                 Code.RELEASED_ROWS_AT_RISK,
                 "--risk last-copy:notes");
         Reply.Checked waived = site.call(check.withWaiver("both may go", shown));
@@ -79,6 +80,10 @@ class WaivedRisksTest extends OnRestores {
         assertThat(late.waivers()).isEmpty();
 
         site.move("aside", Site.archive(1));
-        assertThat(site.call(check.withWaiver("shard 0 may go", shown)).outcomes().getFirst().refusal()).isNull();
+        assertThat(site.call(check.withWaiver("shard 0 may go", shown))
+                        .outcomes()
+                        .getFirst()
+                        .refusal())
+                .isNull();
     }
 }
