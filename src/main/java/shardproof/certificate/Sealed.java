@@ -19,28 +19,33 @@ import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Encrypts a secret under a passphrase, with AES-256-GCM and a key from PBKDF2-HMAC-SHA-256. The result is a version
- * byte, the salt, the nonce, a label, and the ciphertext with its tag. The label is a SHA-256 that says what the secret
- * belongs to. Anyone can read it, and the tag covers it. Version 1 has no label.
+ * byte, the salt, the nonce, two SHA-256s, and the ciphertext with its tag. The label says what the secret belongs to, and
+ * the other hash lists the contents of its bundle. Anyone can read them, and the tag covers them. Version 1 has neither, and
+ * version 2 only the label.
  */
 public final class Sealed {
-    private static final byte VERSION = 2;
+    private static final byte VERSION = 3;
     private static final int ITERATIONS = 600_000;
     private static final int SALT_END = 1 + 16;
     private static final int NONCE_BYTES = 12;
     private static final int NONCE_END = SALT_END + NONCE_BYTES;
     private static final int LABEL_END = NONCE_END + 32;
+    private static final int CONTENTS_END = LABEL_END + 32;
     private static final int TAG_BYTES = 16;
+
+    /** What sealing adds to a secret. */
+    public static final int OVERHEAD_BYTES = CONTENTS_END + TAG_BYTES;
 
     private Sealed() {}
 
-    public static byte[] seal(byte[] secret, String labelSha256, String passphrase) {
+    public static byte[] seal(byte[] secret, String labelSha256, String contentsSha256, String passphrase) {
         byte[] random = new byte[NONCE_END - 1];
         new SecureRandom().nextBytes(random);
         byte[] header =
-                Bytes.concat(new byte[] {VERSION}, random, HexFormat.of().parseHex(labelSha256));
-        byte[] sealed = Arrays.copyOf(header, LABEL_END + secret.length + TAG_BYTES);
+                Bytes.concat(new byte[] {VERSION}, random, HexFormat.of().parseHex(labelSha256 + contentsSha256));
+        byte[] sealed = Arrays.copyOf(header, secret.length + OVERHEAD_BYTES);
         try {
-            cipher(Cipher.ENCRYPT_MODE, header, passphrase).doFinal(secret, 0, secret.length, sealed, LABEL_END);
+            cipher(Cipher.ENCRYPT_MODE, header, passphrase).doFinal(secret, 0, secret.length, sealed, CONTENTS_END);
             return sealed;
         } catch (GeneralSecurityException e) {
             throw new AssertionError("every JDK has AES-GCM and PBKDF2", e);
@@ -100,9 +105,16 @@ public final class Sealed {
                 : Optional.of(HexFormat.of().formatHex(header, NONCE_END, LABEL_END));
     }
 
+    /** The hash of the contents in hex, from the first {@link #OVERHEAD_BYTES}; empty if they have none. */
+    public static Optional<String> contents(byte[] start) {
+        return start.length >= CONTENTS_END && start[0] == VERSION
+                ? Optional.of(HexFormat.of().formatHex(start, LABEL_END, CONTENTS_END))
+                : Optional.empty();
+    }
+
     private static byte[] header(byte[] sealed) throws BadEvidenceException {
         int version = sealed.length == 0 ? 0 : sealed[0];
-        int length = version == 1 ? NONCE_END : LABEL_END;
+        int length = version == 1 ? NONCE_END : version == 2 ? LABEL_END : CONTENTS_END;
         if (version < 1 || version > VERSION || sealed.length < length + TAG_BYTES) {
             throw new BadEvidenceException("its secret is cut short, or in a format that this version does not know");
         }

@@ -1,5 +1,6 @@
 package shardproof.cli;
 
+import shardproof.evidence.BundleContents;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -99,10 +100,7 @@ final class InspectEvidenceCommand extends Subcommand {
     private boolean inspectFolder(EvidenceFolder folder, String key) throws IOException {
         List<Path> documents = folder.documents();
         var sealed = new SealedExport(folder);
-        SortedSet<Path> damaged = folder.damagedFiles();
-        if (folder.isZipped() && !sealed.exists()) {
-            damaged.add(sealed.file());
-        }
+        SortedSet<Path> damaged = new BundleContents(folder).damagedFiles();
         damaged.forEach(file -> remark(file + ": FAILS: it is damaged or missing"));
         if (damaged.isEmpty() && documents.isEmpty() && !(sealed.exists() && passphrase.given())) {
             throw new BadInputException(evidence
@@ -124,6 +122,7 @@ final class InspectEvidenceCommand extends Subcommand {
             JobExport export = sealed.open(passphrase.read(), key);
             Custody owed = export.owed();
             say(sealed.file() + ": holds the digests that these certificates commit to");
+            sealed.warnOfLosses(export, this::remark);
             ActVolume.read(owed.actVolumes(), new SealedObjects(sealed.folder(), export)::find)
                     .acts()
                     .forEach(this::show);

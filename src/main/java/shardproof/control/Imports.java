@@ -46,7 +46,7 @@ record Imports(Intake intake) {
         JobState before = intake.ledger().find(job.name());
         if (before != null
                 && !before.custody().open().isEmpty()
-                && export.shards().isEmpty()
+                && export.holdsNothing()
                 && intake.ledger().answerTo(name) == null) {
             throw new BadInputException("the export has no obligation, so it may not replace the job " + job.name());
         }

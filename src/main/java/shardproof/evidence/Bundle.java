@@ -1,5 +1,6 @@
 package shardproof.evidence;
 
+import java.util.SortedSet;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.InputStream;
@@ -71,8 +72,8 @@ public final class Bundle implements AutoCloseable {
         } catch (BadEvidenceException e) {
             throw new BadInputException(job + " cannot be bundled: " + e.getMessage());
         }
-        if (whole.shards().isEmpty()) {
-            throw new BadInputException(job + ": the ledger knows of no release, check or certificate to save");
+        if (whole.holdsNothing()) {
+            throw new BadInputException(job + ": the ledger knows of no release, check, certificate or act to save");
         }
         JobExport export = whole.signedOnly().orWithMap(map);
         if (export.map() == null && export.job().mapSha256() != null) {
@@ -94,21 +95,18 @@ public final class Bundle implements AutoCloseable {
         }
         try (var drafts = TemporaryFolder.in(file.toAbsolutePath().resolveSibling(""))) {
             Path draft = drafts.path().resolve("bundle.zip");
-            // Encrypted bytes do not compress, and the attempt would take seconds.
-            try (FileSystem zip = openDraft(draft, false)) {
-                var sealed = new SealedExport(new EvidenceFolder(zip.getPath("/")));
-                sealed.write(export, passphrase);
-                SealedExport.heapAdvice(Files.size(sealed.file())).ifPresent(warnings);
-            }
-            try (FileSystem zip = openDraft(draft, true)) {
-                var folder = new EvidenceFolder(zip.getPath("/"));
-                copyEvidence(export, new EvidenceExport(new ServiceEvidence(api), folder));
-                SealedObjects.sealIn(folder, export);
-                new BundledKeys(folder, export).save(api);
-                new CustodyEvidence(export).warnOfLosses(folder, warnings);
-            }
+            var folder = new EvidenceFolder(drafts.path().resolve("files"), false);
+            copyEvidence(export, new EvidenceExport(new ServiceEvidence(api), folder, new SealedObjects(folder, export)));
+            new BundledKeys(folder, export).save(api);
+            new CustodyEvidence(export).warnOfLosses(folder, warnings);
+            new BundleContents(folder).moveInto(draft, contents -> {
+                byte[] sealed = SealedExport.seal(export, contents, passphrase);
+                SealedExport.heapAdvice(sealed.length).ifPresent(warnings);
+                return sealed;
+            });
             // The cluster may be switched off on the strength of this file.
             PrivateFiles.sync(draft);
+            readBack(draft);
             // Of two commands with one name, only one can create the file, and each replaces only its own.
             Files.createFile(file);
             PrivateFiles.rename(draft, file);
@@ -120,10 +118,13 @@ public final class Bundle implements AutoCloseable {
         return export.shards();
     }
 
-    /** Without temporary files, every entry would stay in memory until the end. */
-    private static FileSystem openDraft(Path draft, boolean compress) throws IOException {
-        return FileSystems.newFileSystem(
-                draft, Map.of("create", true, "useTempFile", true, "noCompression", !compress));
+    private static void readBack(Path draft) throws IOException {
+        try (var written = new Bundle(draft, openZip(draft))) {
+            SortedSet<Path> damaged = written.damagedFiles();
+            if (!damaged.isEmpty()) {
+                throw new IOException("the disk does not return " + damaged.first() + " as it was written");
+            }
+        }
     }
 
     /** The refusal to write over a file. */
@@ -143,10 +144,19 @@ public final class Bundle implements AutoCloseable {
 
     public static Bundle open(Path file) throws IOException {
         try {
-            return new Bundle(file, FileSystems.newFileSystem(file, Map.of("accessMode", "readOnly")));
+            return new Bundle(file, openZip(file));
         } catch (ZipException | ProviderNotFoundException e) {
             throw new BadInputException(file + ": not a bundle, or cut short");
         }
+    }
+
+    private static FileSystem openZip(Path file) throws IOException {
+        return FileSystems.newFileSystem(file, Map.of("accessMode", "readOnly"));
+    }
+
+    /** See {@link BundleContents#damagedFiles}. */
+    public SortedSet<Path> damagedFiles() throws IOException {
+        return new BundleContents(folder()).damagedFiles();
     }
 
     public EvidenceFolder folder() {
@@ -173,7 +183,7 @@ public final class Bundle implements AutoCloseable {
     /** See {@link Request.Import} for {@code keyStolen}. */
     public Restored restore(JobExport export, Api api, boolean keyStolen) throws IOException {
         return new Restored(
-                hand(export, api, false, keyStolen), folder().damagedFiles().size());
+                hand(export, api, false, keyStolen), damagedFiles().size());
     }
 
     /** The same for a service that only audits the bundle, and so has no history of its own to be in doubt about. */

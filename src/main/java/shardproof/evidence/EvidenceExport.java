@@ -42,11 +42,13 @@ public final class EvidenceExport {
 
     private final ServiceEvidence service;
     private final EvidenceFolder target;
+    private final EvidenceObjects objects;
     private final Set<String> signers = new LinkedHashSet<>();
     private final Set<String> copiedArchives = new HashSet<>();
     private final List<Integer> uncertified = new ArrayList<>();
 
-    EvidenceExport(ServiceEvidence service, EvidenceFolder target) throws IOException {
+    EvidenceExport(ServiceEvidence service, EvidenceFolder target, EvidenceObjects objects) throws IOException {
+        this.objects = objects;
         this.service = service;
         this.target = target;
         signers.add(service.publicKey());
@@ -65,7 +67,7 @@ public final class EvidenceExport {
         }
         try (var drafts = TemporaryFolder.in(nearest)) {
             var draft = new EvidenceFolder(drafts.path());
-            var export = new EvidenceExport(new ServiceEvidence(api), draft);
+            var export = new EvidenceExport(new ServiceEvidence(api), draft, draft);
             for (ShardStatus shard : shards) {
                 export.copyShard(api, job, shard);
             }
@@ -174,7 +176,7 @@ public final class EvidenceExport {
     void copyEach(List<String> names) throws IOException {
         List<String> lacking = names.stream()
                 .distinct()
-                .filter(name -> !Files.exists(target.nodes().resolve(name)))
+                .filter(name -> !objects.has(name))
                 .toList();
         var _ = Parallel.map(Lists.partition(lacking, ServiceEvidence.BATCH), BATCHES_AT_ONCE, this::copyBatch);
     }
@@ -185,7 +187,7 @@ public final class EvidenceExport {
             for (String name : names.subList(done, done + some.count())) {
                 byte[] content = some.found().get(name);
                 if (content != null) {
-                    EvidenceFolder.write(target.nodes().resolve(name), content);
+                    objects.put(name, content);
                 } else {
                     askLeader(name);
                 }
@@ -207,10 +209,10 @@ public final class EvidenceExport {
     }
 
     Optional<byte[]> copyIfKept(String sha256) throws IOException {
-        if (!Files.exists(target.nodes().resolve(sha256))) {
+        if (!objects.has(sha256)) {
             copyBatch(List.of(sha256));
         }
-        return target.find(sha256);
+        return objects.find(sha256);
     }
 
     void saveDocuments(int shard, @Nullable Integer earlierRelease, Reply.Signed documents) throws IOException {
@@ -233,17 +235,18 @@ public final class EvidenceExport {
 
     private byte[] copyNode(String sha256) throws IOException {
         // Manifests share nodes, as do a shard's releases.
-        if (Files.exists(target.nodes().resolve(sha256))) {
-            return target.read(sha256);
+        Optional<byte[]> copied = objects.find(sha256);
+        if (copied.isPresent()) {
+            return copied.get();
         }
         byte[] node = service.read(sha256);
-        EvidenceFolder.write(target.nodes().resolve(sha256), node);
+        objects.put(sha256, node);
         return node;
     }
 
     /** The deployment's own key comes first, and then those that signed its restored releases. */
     void saveKeys() throws IOException {
-        EvidenceFolder.write(target.publicKey(), String.join("", signers).getBytes(UTF_8));
+        target.write(target.publicKey(), String.join("", signers).getBytes(UTF_8));
     }
 
     private static void moveFiles(Path from, Path to) throws IOException {

@@ -38,8 +38,12 @@ import shardproof.common.PrivateFiles;
 import shardproof.common.Sha256;
 import shardproof.manifest.Manifest;
 
-/** A folder of shards' documents and manifest nodes, and what each is called there. A bundle has the same layout. */
-public record EvidenceFolder(Path folder) implements Manifest.Nodes {
+/**
+ * A folder of shards' documents and manifest nodes, and what each is called there. A bundle has the same layout.
+ *
+ * @param flushed whether each file is to outlast a power loss. A bundle's draft is flushed as a whole.
+ */
+public record EvidenceFolder(Path folder, boolean flushed) implements Manifest.Nodes, EvidenceObjects {
     private static final String CERTIFICATE_SUFFIX = ".certificate.json";
     private static final String RECEIPT_SUFFIX = ".receipt.json";
 
@@ -50,6 +54,10 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
     private static final Pattern RECORD = Pattern.compile("(act|audit)-[0-9a-f]+\\.json");
     private static final Pattern NAMED_BY_CONTENT = Pattern.compile("([0-9a-f]{64}-)?[0-9a-f]{64}");
     private static final Pattern PEM = Pattern.compile("-----BEGIN [^-]+-----[^-]+-----END [^-]+-----");
+
+    public EvidenceFolder(Path folder) {
+        this(folder, true);
+    }
 
     /** To be called before anything costly or final is asked for, so that a wrong path is noticed first. */
     public static EvidenceFolder create(Path folder) throws IOException {
@@ -132,40 +140,22 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
         return folder.resolve("sealed");
     }
 
-    /** The files that do not have the content which their names state, or the checksum which a ZIP file keeps for them. */
-    public SortedSet<Path> damagedFiles() throws IOException {
-        SortedSet<Path> damaged = new TreeSet<>();
-        try (Stream<Path> files = isZipped() ? Files.list(folder) : Stream.empty()) {
-            for (Path file : files.filter(Files::isRegularFile).toList()) {
-                if (!hasItsCrc(file)) {
-                    damaged.add(file);
-                }
-            }
-        }
-        for (Path file :
-                Iterables.concat(namedByContentIn(nodes()), namedByContentIn(keys()), namedByContentIn(sealed()))) {
-            if (!hasNamedContent(file)) {
-                damaged.add(file);
-            }
-        }
-        return damaged;
-    }
-
     /** Whether this is the root of a ZIP file. */
     public boolean isZipped() {
         return !folder.getFileSystem().equals(FileSystems.getDefault());
     }
 
-    private static boolean hasItsCrc(Path entry) throws IOException {
-        try {
-            return Files.getAttribute(entry, "zip:crc")
-                    .equals(MoreFiles.asByteSource(entry).hash(Hashing.crc32()).padToLong());
-        } catch (ZipException | EOFException e) {
-            return false;
-        }
+    @Override
+    public boolean has(String sha256) {
+        return Files.exists(nodes().resolve(sha256));
     }
 
-    /** Empty if the node is absent or damaged. */
+    @Override
+    public void put(String sha256, byte[] content) throws IOException {
+        write(nodes().resolve(sha256), content);
+    }
+
+    @Override
     public Optional<byte[]> find(String sha256) throws IOException {
         return findNamedByContent(nodes().resolve(sha256));
     }
@@ -190,13 +180,17 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
         }
     }
 
-    /** Whether {@link #findNamedByContent} would find it, for a file of any size. */
-    static boolean hasNamedContent(Path file) throws IOException {
+    static String sha256InNameOf(Path namedByContent) {
+        String name = namedByContent.toString();
+        return name.substring(name.length() - 2 * Sha256.BYTES);
+    }
+
+    /** For a file of any size, which may be absent. */
+    static boolean hasContent(Path file, String sha256) throws IOException {
         try (InputStream in = Files.newInputStream(file)) {
             var digesting = new DigestInputStream(in, Sha256.digest());
             ByteStreams.exhaust(digesting);
-            return file.toString()
-                    .endsWith(HexFormat.of()
+            return sha256.equals(HexFormat.of()
                             .formatHex(digesting.getMessageDigest().digest()));
         } catch (NoSuchFileException | ZipException | EOFException e) {
             return false;
@@ -337,18 +331,17 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
 
     /**
      * Replaces a file in one step: a list that was cut short in the middle of a name would name another file.
-     * A source may be deleted on the strength of it, so it is flushed. A bundle is flushed as a whole.
+     * A source may be deleted on the strength of it, so it is flushed.
      */
-    static void write(Path file, byte[] content) throws IOException {
-        boolean onDisk = file.getFileSystem().equals(FileSystems.getDefault());
+    void write(Path file, byte[] content) throws IOException {
         try {
             AtomicFiles.replace(file, draft -> {
                 Files.write(draft, content, StandardOpenOption.CREATE_NEW);
-                if (onDisk) {
+                if (flushed) {
                     PrivateFiles.sync(draft);
                 }
             });
-            if (onDisk) {
+            if (flushed) {
                 PrivateFiles.sync(file.toAbsolutePath().resolveSibling(""));
             }
         } catch (IOException e) {

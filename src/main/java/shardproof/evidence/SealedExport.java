@@ -1,5 +1,7 @@
 package shardproof.evidence;
 
+import java.util.function.Consumer;
+import java.io.InputStream;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -29,7 +31,7 @@ import shardproof.rules.Release;
 public record SealedExport(EvidenceFolder folder) {
 
     private static final int SMALL_HEAP_MIB = 512;
-    private static final String NAME = "audit-state.sealed";
+    static final String NAME = "audit-state.sealed";
     private static final String OTHER_RECEIPTS =
             "its sealed digests belong to other releases than the receipts beside them";
 
@@ -81,6 +83,11 @@ public record SealedExport(EvidenceFolder folder) {
         }
     }
 
+    /** Tells what the folder lacks of the evidence that its export names. */
+    public void warnOfLosses(JobExport export, Consumer<String> warnings) throws IOException {
+        new CustodyEvidence(export).warnOfLosses(folder, warnings);
+    }
+
     public Path file() {
         return folder.folder().resolve(NAME);
     }
@@ -94,8 +101,18 @@ public record SealedExport(EvidenceFolder folder) {
                         + "m or more in SHARDPROOF_JAVA_OPTS, also on every control node that is to take it.");
     }
 
-    void write(JobExport export, String passphrase) throws IOException {
-        EvidenceFolder.write(file(), Sealed.seal(Json.bytes(export), label(export), passphrase));
+    static byte[] seal(JobExport export, String contentsSha256, String passphrase) {
+        return Sealed.seal(Json.bytes(export), label(export), contentsSha256, passphrase);
+    }
+
+    /** The hash of the list of {@link BundleContents}; empty if this is no bundle, or one from before format 11. */
+    Optional<String> contentsSha256() throws IOException {
+        if (!exists()) {
+            return Optional.empty();
+        }
+        try (InputStream in = Files.newInputStream(file())) {
+            return Sealed.contents(in.readNBytes(Sealed.OVERHEAD_BYTES));
+        }
     }
 
     private String labelOfReceipts(String keys, Set<String> checkedElsewhere) throws IOException, BadEvidenceException {

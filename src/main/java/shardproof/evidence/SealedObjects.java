@@ -1,5 +1,6 @@
 package shardproof.evidence;
 
+import java.util.concurrent.ConcurrentHashMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,10 +19,10 @@ import shardproof.manifest.Manifest;
  * anyone can test them. Any other object may quote values, as a table's slices, a tally and a shard map do, and is encrypted
  * under the export's hash key. Its file is named after the object, and then after the SHA-256 of the encrypted bytes.
  */
-public final class SealedObjects {
+public final class SealedObjects implements EvidenceObjects {
     private final EvidenceFolder folder;
     private final String secret;
-    private final Map<String, Path> files = new HashMap<>();
+    private final Map<String, Path> files = new ConcurrentHashMap<>();
 
     public SealedObjects(EvidenceFolder folder, JobExport export) throws IOException {
         this.folder = folder;
@@ -31,21 +32,21 @@ public final class SealedObjects {
         }
     }
 
-    /** Encrypts each object of a draft that is no part of a manifest. */
-    static void sealIn(EvidenceFolder draft, JobExport export) throws IOException {
-        for (Path file : EvidenceFolder.namedByContentIn(draft.nodes())) {
-            byte[] content = Files.readAllBytes(file);
-            if (!Manifest.isPart(content)) {
-                byte[] sealed = Sealed.sealUnder(export.context().hashKey(), content);
-                EvidenceFolder.write(
-                        Files.createDirectories(draft.sealed()).resolve(file.getFileName() + "-" + Sha256.hex(sealed)),
-                        sealed);
-                Files.delete(file);
-            }
+    /** Encrypts before it writes, since a killed command leaves its draft behind. */
+    @Override
+    public void put(String sha256, byte[] content) throws IOException {
+        if (Manifest.isPart(content)) {
+            folder.put(sha256, content);
+        } else {
+            byte[] sealed = Sealed.sealUnder(secret, content);
+            Path file = Files.createDirectories(folder.sealed()).resolve(sha256 + "-" + Sha256.hex(sealed));
+            folder.write(file, sealed);
+            files.put(sha256, file);
         }
     }
 
-    /** Empty if the object is absent or damaged. Bundles before format 10 have all objects in the open. */
+    /** Bundles before format 10 have all objects in the open. */
+    @Override
     public Optional<byte[]> find(String sha256) throws IOException {
         Path file = files.get(sha256);
         return file == null
@@ -55,9 +56,9 @@ public final class SealedObjects {
                         .filter(content -> Sha256.hex(content).equals(sha256));
     }
 
-    /** Whether the bundle has a file for the object, which may be damaged. */
-    boolean has(String sha256) {
-        return files.containsKey(sha256) || Files.exists(folder.nodes().resolve(sha256));
+    @Override
+    public boolean has(String sha256) {
+        return files.containsKey(sha256) || folder.has(sha256);
     }
 
     /** The names of all objects, sealed or not. */

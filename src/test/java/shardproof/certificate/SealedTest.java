@@ -11,7 +11,7 @@ class SealedTest {
     private static final byte[] SECRET = "the job's hash key".getBytes(ISO_8859_1);
     private static final String PASSPHRASE = "caf\u00e9 au lait, twice";
     private static final String LABEL = "ab".repeat(32);
-    private static final byte[] SEALED = Sealed.seal(SECRET, LABEL, PASSPHRASE);
+    private static final byte[] SEALED = Sealed.seal(SECRET, LABEL, LABEL, PASSPHRASE);
 
     @Test
     void opensWithThePassphraseHoweverItsLettersAreComposed() throws Exception {
@@ -26,7 +26,7 @@ class SealedTest {
     @Test
     void showsNothingAndNeverRepeats() {
         assertThat(new String(SEALED, ISO_8859_1)).doesNotContain("hash key");
-        assertThat(Sealed.seal(SECRET, LABEL, PASSPHRASE)).isNotEqualTo(SEALED);
+        assertThat(Sealed.seal(SECRET, LABEL, LABEL, PASSPHRASE)).isNotEqualTo(SEALED);
     }
 
     @Test
@@ -34,7 +34,7 @@ class SealedTest {
         assertThatThrownBy(() -> Sealed.open(SEALED, PASSPHRASE + "!")).hasMessageContaining("passphrase is wrong");
         assertThatThrownBy(() -> Sealed.open(Arrays.copyOf(SEALED, 20), PASSPHRASE))
                 .hasMessageContaining("cut short");
-        for (int position : new int[] {0, 1, 20, 30, 62, SEALED.length - 1}) {
+        for (int position : new int[] {0, 1, 20, 30, 62, 94, SEALED.length - 1}) {
             byte[] damaged = SEALED.clone();
             damaged[position] ^= 1;
             assertThatThrownBy(() -> Sealed.open(damaged, PASSPHRASE)).isInstanceOf(BadEvidenceException.class);

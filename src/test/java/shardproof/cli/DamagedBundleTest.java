@@ -84,6 +84,34 @@ class DamagedBundleTest {
     }
 
     @Test
+    void oneFlippedBitInAnyNameOfTheZipsDirectoryFails() throws IOException {
+        byte[] sound = Files.readAllBytes(bundle);
+        List<String> names;
+        try (var zip = new ZipFile(bundle.toFile())) {
+            names = zip.stream()
+                    .filter(entry -> !entry.isDirectory())
+                    .map(ZipEntry::getName)
+                    .toList();
+        }
+        assertThat(names).anyMatch(name -> name.startsWith("keys/")).anyMatch(name -> name.startsWith("sealed/"));
+
+        for (String name : names) {
+            byte[] zip = sound.clone();
+            zip[new String(zip, StandardCharsets.ISO_8859_1).lastIndexOf(name) + 12] ^= 16;
+            Files.write(bundle, zip);
+
+            assertThat(inspect(bundle).expect(1).err()).contains(name);
+            if (name.startsWith("sealed/")) {
+                assertThat(Result.run("audit", "--bundle", bundle, "--passphrase-file", words)
+                                .err())
+                        .contains(name);
+                site.run("restore", "--bundle", bundle, "--passphrase-file", words)
+                        .expect(2);
+            }
+        }
+    }
+
+    @Test
     void aCertificateThatCannotBeInflatedFails() throws IOException {
         String name = "shard-0.certificate.json";
         byte[] zip = Files.readAllBytes(bundle);

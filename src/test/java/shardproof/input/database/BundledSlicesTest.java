@@ -25,7 +25,7 @@ class BundledSlicesTest extends OnNotes {
             assertThat(new SealedObjects(bundle.folder(), bundle.export("seven tall ledgers", null))
                             .find(receipt().database().slicesSha256()))
                     .isPresent();
-            assertThat(bundle.folder().damagedFiles()).isEmpty();
+            assertThat(bundle.damagedFiles()).isEmpty();
         }
     }
 }

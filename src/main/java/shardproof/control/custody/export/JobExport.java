@@ -185,6 +185,11 @@ public record JobExport(
                 .toList();
     }
 
+    /** Whether the job has had neither an obligation nor an act. */
+    public boolean holdsNothing() {
+        return shards().isEmpty() && owed().actIds().isEmpty();
+    }
+
     /** The same export without its map, which is large and can travel by itself. */
     public JobExport withoutMap() {
         return with(null, releases);
