@@ -216,8 +216,9 @@ final class AuditCommand extends Subcommand {
                 remark("Without --key, the bundle's signatures are tested only against the keys that it holds itself.");
             }
             bundle.damagedFiles()
-                    .forEach(each -> remark(path + ": " + each + " is damaged or missing, which can fail a sound archive."
-                            + " Use another copy of the bundle."));
+                    .forEach(each ->
+                            remark(path + ": " + each + " is damaged or missing, which can fail a sound archive."
+                                    + " Use another copy of the bundle."));
             bundle.warnOfLosses(export, this::remark);
             try (var state = TemporaryFolder.create(_ -> {});
                     var service = Connection.local(state.path()).until(timeout.deadline())) {

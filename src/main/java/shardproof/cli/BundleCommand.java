@@ -32,7 +32,8 @@ final class BundleCommand extends JobCommand {
         }
         try (Connection service = where.open()) {
             List<Integer> shards = Bundle.write(file, service, job.name(), jobFile.map(), words, this::remark);
-            say("Wrote " + file + (shards.isEmpty() ? " with the job's acts" : " for the shards " + ShardSet.format(shards)) + ".");
+            say("Wrote " + file
+                    + (shards.isEmpty() ? " with the job's acts" : " for the shards " + ShardSet.format(shards)) + ".");
             if (service.isRestored(job.name())) {
                 say("This state was restored, and may lack later releases. Keep your other bundles too.");
             }

@@ -1,6 +1,5 @@
 package shardproof.cli;
 
-import shardproof.evidence.BundleContents;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -29,6 +28,7 @@ import shardproof.common.BadInputException;
 import shardproof.common.Sha256;
 import shardproof.control.custody.export.JobExport;
 import shardproof.evidence.Bundle;
+import shardproof.evidence.BundleContents;
 import shardproof.evidence.EvidenceFolder;
 import shardproof.evidence.SealedExport;
 import shardproof.evidence.SealedObjects;

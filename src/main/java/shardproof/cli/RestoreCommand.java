@@ -39,7 +39,10 @@ final class RestoreCommand extends Subcommand {
             try (Connection service = where.openOrCreate(export.job())) {
                 Bundle.Restored restored = bundle.restore(export, service, keyStolen);
                 Reply.Imported imported = restored.imported();
-                say("Restored " + imported.job().name() + (imported.shards().isEmpty() ? ", with its acts" : ", with the shards " + ShardSet.format(imported.shards()))
+                say("Restored " + imported.job().name()
+                        + (imported.shards().isEmpty()
+                                ? ", with its acts"
+                                : ", with the shards " + ShardSet.format(imported.shards()))
                         + ".");
                 if (restored.damagedFiles() > 0) {
                     throw new BadInputException(bundleOptions.file

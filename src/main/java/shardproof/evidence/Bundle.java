@@ -1,6 +1,5 @@
 package shardproof.evidence;
 
-import java.util.SortedSet;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.ZipException;
@@ -96,7 +96,8 @@ public final class Bundle implements AutoCloseable {
         try (var drafts = TemporaryFolder.in(file.toAbsolutePath().resolveSibling(""))) {
             Path draft = drafts.path().resolve("bundle.zip");
             var folder = new EvidenceFolder(drafts.path().resolve("files"), false);
-            copyEvidence(export, new EvidenceExport(new ServiceEvidence(api), folder, new SealedObjects(folder, export)));
+            copyEvidence(
+                    export, new EvidenceExport(new ServiceEvidence(api), folder, new SealedObjects(folder, export)));
             new BundledKeys(folder, export).save(api);
             new CustodyEvidence(export).warnOfLosses(folder, warnings);
             new BundleContents(folder).moveInto(draft, contents -> {
@@ -182,8 +183,7 @@ public final class Bundle implements AutoCloseable {
 
     /** See {@link Request.Import} for {@code keyStolen}. */
     public Restored restore(JobExport export, Api api, boolean keyStolen) throws IOException {
-        return new Restored(
-                hand(export, api, false, keyStolen), damagedFiles().size());
+        return new Restored(hand(export, api, false, keyStolen), damagedFiles().size());
     }
 
     /** The same for a service that only audits the bundle, and so has no history of its own to be in doubt about. */

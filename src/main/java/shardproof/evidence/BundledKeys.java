@@ -38,7 +38,9 @@ record BundledKeys(EvidenceFolder folder, JobExport export) {
         Map<String, Path> files = filesByRun();
         var _ = Parallel.map(neededRuns(), RUNS_AT_ONCE, run -> {
             Path file = files.get(run.sha256());
-            return file != null && EvidenceFolder.hasContent(file, EvidenceFolder.sha256InNameOf(file)) && upload(run, file, api);
+            return file != null
+                    && EvidenceFolder.hasContent(file, EvidenceFolder.sha256InNameOf(file))
+                    && upload(run, file, api);
         });
     }
 

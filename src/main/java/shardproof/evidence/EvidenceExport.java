@@ -174,10 +174,8 @@ public final class EvidenceExport {
 
     /** Copies those of the objects that the service still has. */
     void copyEach(List<String> names) throws IOException {
-        List<String> lacking = names.stream()
-                .distinct()
-                .filter(name -> !objects.has(name))
-                .toList();
+        List<String> lacking =
+                names.stream().distinct().filter(name -> !objects.has(name)).toList();
         var _ = Parallel.map(Lists.partition(lacking, ServiceEvidence.BATCH), BATCHES_AT_ONCE, this::copyBatch);
     }
 

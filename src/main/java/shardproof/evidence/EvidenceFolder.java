@@ -3,10 +3,7 @@ package shardproof.evidence;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
-import com.google.common.hash.Hashing;
 import com.google.common.io.ByteStreams;
-import com.google.common.io.MoreFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,8 +21,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -190,8 +185,8 @@ public record EvidenceFolder(Path folder, boolean flushed) implements Manifest.N
         try (InputStream in = Files.newInputStream(file)) {
             var digesting = new DigestInputStream(in, Sha256.digest());
             ByteStreams.exhaust(digesting);
-            return sha256.equals(HexFormat.of()
-                            .formatHex(digesting.getMessageDigest().digest()));
+            return sha256.equals(
+                    HexFormat.of().formatHex(digesting.getMessageDigest().digest()));
         } catch (NoSuchFileException | ZipException | EOFException e) {
             return false;
         }

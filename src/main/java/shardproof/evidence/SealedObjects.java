@@ -1,14 +1,13 @@
 package shardproof.evidence;
 
-import java.util.concurrent.ConcurrentHashMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import shardproof.certificate.Sealed;
 import shardproof.common.Sha256;
 import shardproof.control.custody.export.JobExport;

@@ -297,7 +297,11 @@ class AuditCommandTest {
             ((ObjectNode) export.at("/releases/1/0/basis/source/rows")).put("low", 1);
             Files.write(
                     zip.getPath(SEALED),
-                    Sealed.seal(Json.bytes(export), Sealed.label(sealed).orElseThrow(), Sealed.contents(sealed).orElseThrow(), WORDS));
+                    Sealed.seal(
+                            Json.bytes(export),
+                            Sealed.label(sealed).orElseThrow(),
+                            Sealed.contents(sealed).orElseThrow(),
+                            WORDS));
         }
         assertThat(auditBundle().expect(2).err()).contains("shard 1", "commits to");
         inspect(key, "--passphrase-file", passphrase).expect(1);

@@ -1,6 +1,5 @@
 package shardproof.cli;
 
-import shardproof.common.Jvm;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import shardproof.common.Backups;
 import shardproof.common.FileTrees;
+import shardproof.common.Jvm;
 
 /** Whatever has an obligation or an act can be bundled, and a bundle that is called written can be restored. */
 class WrittenBundleTest {
@@ -88,7 +88,7 @@ class WrittenBundleTest {
         Path tenant = site.data().resolve("archive/workspace=3");
         Backups.copy(tenant, root.resolve("erased"));
         FileTrees.deleteIfExists(tenant);
-        site.onJob("audit");
+        site.onJob("verify").expect(1);
 
         site.onJob("bundle", "--out", bundle, "--passphrase-file", words).expect(0);
         FileTrees.deleteIfExists(site.state());
