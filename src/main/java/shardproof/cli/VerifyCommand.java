@@ -71,9 +71,9 @@ final class VerifyCommand extends JobCommand {
 
         try (Connection service = where.openOrCreate(file.job()).until(timeout.deadline())) {
             RunWatcher.Ended ended = RunWatcher.verify(service, file, shards, moved, err());
-            boolean released = true;
+            int ofGate = ExitCode.OK;
             if (release && !ended.early()) {
-                released = release(service, file.job(), ended.status(), script, evidence);
+                ofGate = release(service, file.job(), ended.status(), script, evidence);
                 ended = new RunWatcher.Ended(service.status(file.job(), shards), false);
             }
             JobStatus shown = service.report(file.job(), ended.status(), json, out());
@@ -81,12 +81,12 @@ final class VerifyCommand extends JobCommand {
                 GivenUpNotes.of(file.job(), verified(shown)).forEach(this::remark);
             }
             int exitCode = ExitCode.of(new RunWatcher.Ended(shown, ended.early()));
-            return exitCode == ExitCode.OK && !released ? ExitCode.UNDECIDED : exitCode;
+            return exitCode == ExitCode.OK || ofGate == ExitCode.FAILED ? ofGate : exitCode;
         }
     }
 
-    /** Returns whether every shard is released. */
-    private boolean release(
+    /** Returns the gate's exit code, which is {@link ExitCode#OK} only if every shard is released. */
+    private int release(
             Connection service,
             Job job,
             JobStatus status,
@@ -96,11 +96,12 @@ final class VerifyCommand extends JobCommand {
         List<Request.Claim> claims = verified(status).stream()
                 .map(shard -> new Request.Claim(shard, null, null))
                 .toList();
-        return !claims.isEmpty()
-                && new ReleasedShards(this, service, waive, evidence)
-                                .release(new Request.Check(job, claims, true).withSql(script), _ -> ExitCode.OK)
-                        == ExitCode.OK
-                && claims.size() == status.shards().size();
+        if (claims.isEmpty()) {
+            return ExitCode.UNDECIDED;
+        }
+        int exitCode = new ReleasedShards(this, service, waive, evidence)
+                .release(new Request.Check(job, claims, true).withSql(script), _ -> ExitCode.OK);
+        return exitCode == ExitCode.OK && claims.size() < status.shards().size() ? ExitCode.UNDECIDED : exitCode;
     }
 
     private static List<Integer> verified(JobStatus status) {

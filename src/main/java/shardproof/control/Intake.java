@@ -21,9 +21,9 @@ import shardproof.control.runtime.Appender;
 import shardproof.control.runtime.Environment;
 import shardproof.control.service.HeapBudget;
 import shardproof.control.tasks.Session;
-import shardproof.job.CsvDialect;
 import shardproof.job.Job;
 import shardproof.job.Layout;
+import shardproof.job.SubmittedJob;
 import shardproof.ledger.Command;
 import shardproof.ledger.Entry;
 import shardproof.ledger.JobState;
@@ -56,10 +56,7 @@ record Intake(
             return CompletableFuture.completedFuture(earlier.number());
         }
         Job job = request.job();
-        new Layout(job).requireNoLogin();
-        job.checkRepeatingKeys();
-        CsvDialect.requireCounts(job.sources());
-        job.shardScheme().checkRange(job.range(), job.shardColumn());
+        SubmittedJob.check(job);
         Views.requireShards(job, request.shards());
         Run run = new Run(request.shards(), request.afresh(), request.release(), environment.stamp(caller.name()))
                 .withClientPlaces(Maps.transformValues(request.places(), Place::name));

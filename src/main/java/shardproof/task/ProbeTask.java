@@ -102,6 +102,10 @@ public sealed interface ProbeTask<R extends Result> extends Task<R> {
     record FindReplicas(List<MirroredFolders> folders, List<MirroredFolders> cleared, Map<String, String> profiles)
             implements ProbeTask<ProbeResult.Replicas> {}
 
+    /** Names a file of the shard's source in the folder, unless only markers are left there. It fails at other {@code places}. */
+    @JsonTypeName("find-source-file")
+    record FindSourceFile(Job job, int shard, String folder, List<Place> places) implements ProbeTask<Result.Named> {}
+
     /** Looks for a few seconds for archive objects that need restoring. It answers with one sentence if it finds any. */
     @JsonTypeName("find-cold")
     record FindCold() implements ProbeTask<Result.Named> {}

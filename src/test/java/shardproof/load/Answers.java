@@ -232,8 +232,11 @@ record Answers(
                         .map(Page::sha256)
                         .toList());
             case ManifestTask.CrossCheck _ -> new ManifestResult.Contradicted(List.of(), null, List.of());
-            case ListingTask.FindAbsent _, ProbeTask.FindCold _, CustodyTask.FindColumns _, CustodyTask.FindFile _ ->
-                new Result.Named(List.of());
+            case ListingTask.FindAbsent _,
+                    ProbeTask.FindCold _,
+                    ProbeTask.FindSourceFile _,
+                    CustodyTask.FindColumns _,
+                    CustodyTask.FindFile _ -> new Result.Named(List.of());
             case ListingTask.Locate _ ->
                 new ListingResult.Located(
                         Maps.toMap(TopFolders.of(estate.job()).paths(), _ -> Place.AMAZON), Set.of(), Map.of());

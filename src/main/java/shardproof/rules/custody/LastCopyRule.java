@@ -67,24 +67,6 @@ public record LastCopyRule(Job job, SideSettings side, SourceTraits traits) {
         return Lifetime.of(job).covers(owed.lifetime());
     }
 
-    /**
-     * Whether owed values may end with this source, whatever they are called in it. If not, the job's archive keeps all that
-     * the source's files contain for long enough, and only their names could hold more. A source that has no other
-     * columns than owed ones is suspected of that.
-     */
-    public boolean mayDestroyValues(Owed owed) {
-        boolean keepsEveryValue = side.uncompared().isEmpty()
-                && side.nulls().isEmpty()
-                && side.units().isEmpty()
-                && side.csv() == null
-                && side.names().values().stream().allMatch(names -> names.size() <= 1);
-        return !keepsEveryValue
-                || !keepsLongEnough(owed)
-                || job.columns().stream()
-                        .allMatch(own -> owed.obligation().terms().columns().stream()
-                                .anyMatch(column -> reads(own, names(column, owed))));
-    }
-
     /** The owed columns that could end with this source. */
     public List<String> lostColumns(Owed owed) {
         return lostColumns(owed, false);

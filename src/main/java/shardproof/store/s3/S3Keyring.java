@@ -12,7 +12,10 @@ import shardproof.store.StoredFile;
 import shardproof.store.UndecryptableException;
 import shardproof.store.s3.HttpTransport.Response;
 
-/** A HEAD names an object's key without using it, so each key is tried on one byte of one of its objects. */
+/**
+ * A HEAD names an object's key without using it, so the key is tried on one byte. Only on Amazon does a name stand for one key, and
+ * so one object for all that have it. MinIO gives every master key one name, and a key can be made anew under its old one.
+ */
 final class S3Keyring implements Keyring {
     /** Amazon keeps this key itself, and nobody can disable it. Other stores get it from a key server. */
     private static final String STORES_OWN = "AES256";
@@ -40,11 +43,16 @@ final class S3Keyring implements Keyring {
                 .or(() -> Optional.of(NO_KEY).filter(_ -> amazon));
     }
 
-    /** Returns the name of the key that the answer shows. */
-    String note(StoredFile file, Response head) {
+    /** Returns the name of the key that the answer shows. It is tried at once unless another object can vouch for it. */
+    String note(StoredFile file, Response head) throws IOException {
         String key = keyOf(head, amazon).orElse(NO_KEY);
         if (file.size() > 0 && !key.equals(NO_KEY)) {
-            witnesses.merge(key, new Witness(file, isCold(head)), (kept, next) -> kept.cold ? next : kept);
+            var witness = new Witness(file, isCold(head));
+            if (amazon) {
+                witnesses.merge(key, witness, (kept, next) -> kept.cold ? next : kept);
+            } else {
+                requireReadable(witness, key);
+            }
         }
         return key;
     }
@@ -54,10 +62,13 @@ final class S3Keyring implements Keyring {
         return witnesses.keySet().stream().sorted().toList();
     }
 
-    /** An object in an archive tier gives no byte, but the store also needs the key to tell its checksum. */
     @Override
     public void requireUsable(String key) throws IOException {
-        Witness witness = requireNonNull(witnesses.get(key));
+        requireReadable(requireNonNull(witnesses.get(key)), key);
+    }
+
+    /** An object in an archive tier gives no byte, but the store also needs the key to tell its checksum. */
+    private void requireReadable(Witness witness, String key) throws IOException {
         var object = new ListedObject(client, witness.file);
         try {
             if (witness.cold) {

@@ -1,5 +1,7 @@
 package shardproof.worker.custody;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -10,11 +12,14 @@ import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.input.InputException;
 import shardproof.input.archive.ArchiveTable;
+import shardproof.job.FileRole;
+import shardproof.job.Layout;
 import shardproof.job.Locations;
 import shardproof.job.Surroundings;
 import shardproof.store.FileChangedException;
 import shardproof.store.FolderIdentity;
 import shardproof.store.ListedButAbsentException;
+import shardproof.store.PathRange;
 import shardproof.store.Store;
 import shardproof.store.Stores;
 import shardproof.store.UndecryptableException;
@@ -86,6 +91,31 @@ record ArchiveProbes(TaskContext context) {
     ProbeResult.Replicas findReplicas(ProbeTask.FindReplicas task) throws IOException {
         var search = new ReplicaSearch(context.reaching(task.profiles()).store);
         return ask(() -> search.find(task.folders(), task.cleared()));
+    }
+
+    Result.Named findSourceFile(ProbeTask.FindSourceFile task) throws IOException {
+        Store store = context.reaching(task.job().profiles()).store;
+        String top = Locations.topFolder(
+                requireNonNull(task.job().sources().get(task.shard()).path()));
+        var layout = new Layout(task.job());
+        List<String> found = new ArrayList<>();
+        try {
+            if (!ProofRunner.isAt(store, top, task.places())) {
+                throw refuse(Code.PLACE_DIFFERS, top + ": a worker finds it in another store");
+            }
+            if (!store.lacks(task.folder())) {
+                store.listing().visit(task.folder(), PathRange.ALL, file -> {
+                    if (layout.classify(file) instanceof FileRole.Data data && data.owner() == task.shard()) {
+                        found.add(file.path());
+                    }
+                    return found.isEmpty();
+                });
+            }
+        } catch (IOException e) {
+            // The store may have been shut down, so neither another worker nor another try would help.
+            throw refuse(Code.STORE_UNAVAILABLE, e);
+        }
+        return new Result.Named(found);
     }
 
     private void requireOwnFiles() throws IOException {

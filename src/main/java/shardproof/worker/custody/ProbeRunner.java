@@ -23,6 +23,7 @@ public final class ProbeRunner {
                 new Result.Named(Stream.ofNullable(ColdObjects.find(context.store, context.job))
                         .toList());
             case ProbeTask.FindReplicas task -> new ArchiveProbes(context).findReplicas(task);
+            case ProbeTask.FindSourceFile task -> new ArchiveProbes(context).findSourceFile(task);
             case ProbeTask.Identify task -> new ArchiveProbes(context).identify(task);
         };
     }

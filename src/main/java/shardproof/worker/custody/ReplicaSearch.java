@@ -1,11 +1,13 @@
 package shardproof.worker.custody;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import shardproof.store.Listing;
@@ -18,10 +20,12 @@ import shardproof.task.MirroredFolders;
 import shardproof.task.ProbeResult;
 import shardproof.workstore.ReadAhead;
 
-/** Asks whether a store would repeat the deletion of a source in an archive. It takes a few requests for each pair of folders. */
+/** Asks whether a store would repeat the deletion of a source in an archive.  It takes a few requests for each pair of folders, if the store shows its rules. */
 record ReplicaSearch(Store store) {
-    /** So many files of a folder are asked whether they are replicas, where the store shows no rules. */
+    /** So many files show that a folder is in use, and are asked whether they are replicas if its source is closed. */
     private static final int SAMPLE = 16;
+
+    private static final int ASKED_AT_ONCE = 1000;
 
     /** The stores of the {@code cleared} sources may have been shut down, so their failure does not end the search. */
     ProbeResult.Replicas find(List<MirroredFolders> pairs, List<MirroredFolders> cleared) throws IOException {
@@ -66,7 +70,7 @@ record ReplicaSearch(Store store) {
                 Optional.of(effect + ", since a replication rule of its bucket replicates deletions. Turn off"
                         + " that rule's delete marker replication, or remove the rule");
             case HIDDEN -> {
-                if (originals.isEmpty() && !anyIsReplica(copies)) {
+                if (originals.isEmpty() && !anyIsReplica(copies.orElse(List.of()))) {
                     silent.add(pair.source());
                     yield Optional.empty();
                 }
@@ -74,7 +78,7 @@ record ReplicaSearch(Store store) {
                         + ". Grant s3:GetReplicationConfiguration on the source's bucket");
             }
             case UNTOLD ->
-                anyIsReplica(copies)
+                copies.isPresent() && holdsReplica(pair.archive())
                         ? Optional.of(pair.archive() + " holds replicas, and the store does not show whether it"
                                 + " would repeat the deletion of " + pair.source() + " there. Copy the archive to a"
                                 + " folder that has another name than the source's, and verify it there")
@@ -82,13 +86,34 @@ record ReplicaSearch(Store store) {
         };
     }
 
-    private boolean anyIsReplica(Optional<List<StoredFile>> files) throws IOException {
-        for (StoredFile file : files.orElse(List.of())) {
-            if (store.isReplica(file)) {
-                return true;
-            }
+    /** Asks every file, since replication may have begun after the first ones were copied. */
+    private boolean holdsReplica(String folder) throws IOException {
+        List<StoredFile> batch = new ArrayList<>();
+        AtomicBoolean found = new AtomicBoolean();
+        try {
+            store.listing().visit(folder, PathRange.ALL, file -> {
+                batch.add(file);
+                if (batch.size() == ASKED_AT_ONCE) {
+                    try {
+                        found.set(anyIsReplica(batch));
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                    batch.clear();
+                }
+                return !found.get();
+            });
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
         }
-        return false;
+        return found.get() || anyIsReplica(batch);
+    }
+
+    private boolean anyIsReplica(List<StoredFile> files) throws IOException {
+        List<Boolean> answers = new ArrayList<>();
+        ReadAhead.forPath(Stores.S3_SCHEME)
+                .forEach(files, _ -> 0, store::isReplica, (_, answer) -> answers.add(answer));
+        return answers.contains(true);
     }
 
     private static boolean isEmpty(Optional<List<StoredFile>> files) {

@@ -15,7 +15,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
-import shardproof.job.CsvDialect;
 import shardproof.job.Job;
 import shardproof.job.SideSettings;
 import shardproof.job.SourceTraits;
@@ -68,47 +67,6 @@ class LastCopyRuleTest {
         assertThat(unknown.excuses(owed) && !excused && !facts.contains("lacks-body"))
                 .as("excused by ignorance")
                 .isFalse();
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            other   |                        | false
-            other   | names: {price: cost}   | false
-            other   | names: {price: [a, b]} | true
-            other   | uncompared: [x]        | true
-            other   | nulls: {price: ''}     | true
-            timed   |                        | false
-            timed   | units: {at: millis}    | true
-            fewer   |                        | true
-            retyped |                        | true
-            """)
-    void whichDeletionMayDestroyValues(String columns, @Nullable String settings, boolean destroys) {
-        Job job = job(columns, settings);
-
-        assertThat(LastCopyRule.of(job, job.settingsOf(0)).mayDestroyValues(owed("/kept/")))
-                .isEqualTo(destroys);
-    }
-
-    @Test
-    void soMayThatOfCsvWhichAnotherDialectReadsOtherwise() {
-        Job job = job("other", "");
-
-        assertThat(LastCopyRule.of(job, job.settingsOf(0).withCsv(CsvDialect.DEFAULT))
-                        .mayDestroyValues(owed("/kept/")))
-                .isTrue();
-    }
-
-    @Test
-    void soMayThatOfAJobWhichKeepsItsArchiveForAShorterTime() {
-        Job job = Owings.job(
-                "next",
-                requireNonNull(COLUMNS.get("other")),
-                "path: '/next/{shard}/'",
-                "path: /cold/, keptUntil: 2999-01-01",
-                "");
-
-        assertThat(LastCopyRule.of(job, job.settingsOf(0)).mayDestroyValues(owed("/kept/")))
-                .isTrue();
     }
 
     @Test

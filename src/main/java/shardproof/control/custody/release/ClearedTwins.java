@@ -8,6 +8,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import shardproof.common.Refusal;
 import shardproof.control.runtime.Futures;
 import shardproof.control.tasks.Session;
@@ -29,25 +31,41 @@ public final class ClearedTwins {
 
     /** Why the files of these nodes cannot count as an archive. */
     public CompletableFuture<Optional<Refusal>> find(Collection<Obligation> obligations, List<String> archiveNodes) {
-        Map<String, List<Obligation>> byJob = new TreeMap<>();
+        List<Obligation> always = new ArrayList<>();
+        List<Obligation> untilDeleted = new ArrayList<>();
         for (Obligation owed : obligations) {
             JobState job = session.ledger.find(owed.job());
             Obligation.Cover cover = owed.cover();
             Map<String, String> pins = job == null ? Map.of() : job.pins();
-            if (cover != null
-                    && !isPresentSource(owed, cover.export())
-                    && (rule.twinsMatter(owed, pins)
-                            || (rule.timesMatter(owed, pins) && !CoveredTwins.isDeleted(job, owed)))) {
-                byJob.computeIfAbsent(owed.job(), _ -> new ArrayList<>()).add(owed);
+            if (cover == null || isPresentSource(owed, cover.export())) {
+                continue;
+            }
+            if (rule.twinsMatter(owed, pins)) {
+                always.add(owed);
+            } else if (rule.timesMatter(owed, pins)) {
+                untilDeleted.add(owed);
             }
         }
+        var deleted = new DeletedSources(session);
+        return deleted.withFilesLeft(untilDeleted)
+                .thenCompose(left -> search(
+                        Stream.concat(always.stream(), left.stream())
+                                .collect(Collectors.groupingBy(Obligation::job, TreeMap::new, Collectors.toList())),
+                        deleted,
+                        archiveNodes));
+    }
+
+    private CompletableFuture<Optional<Refusal>> search(
+            Map<String, List<Obligation>> byJob, DeletedSources deleted, List<String> archiveNodes) {
         return Futures.each(
                         byJob.entrySet(),
                         each -> new CoveredTwins(
                                         session,
                                         rule,
                                         "a file that the job " + each.getKey() + " has cleared for deletion",
-                                        _ -> !rule.stores().assumesCopies())
+                                        owed -> rule.stores().assumesCopies()
+                                                ? CompletableFuture.completedFuture(List.of())
+                                                : deleted.withFilesLeft(owed))
                                 .find(Map.of(0, each.getValue()), _ -> archiveNodes))
                 .thenApply(found ->
                         found.stream().flatMap(each -> each.values().stream()).findFirst());

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
 import shardproof.control.runtime.Futures;
@@ -28,9 +27,13 @@ import shardproof.task.Result;
  * so a lost one refuses as an identical copy would, unless something else shows that the archive cannot be those files.
  *
  * @param original what a refusal calls the covered file
- * @param needsManifest false for an obligation whose manifest may be lost
+ * @param needingManifests leaves out the obligations whose manifests may be lost
  */
-record CoveredTwins(Session session, AliasRule rule, String original, Predicate<Obligation> needsManifest) {
+record CoveredTwins(
+        Session session,
+        AliasRule rule,
+        String original,
+        Function<List<Obligation>, CompletableFuture<List<Obligation>>> needingManifests) {
     /** By the keys of {@code covering}, why the files of that key's archive nodes do not count. */
     CompletableFuture<Map<Integer, Refusal>> find(
             Map<Integer, List<Obligation>> covering, Function<Integer, List<String>> nodesOf) {
@@ -44,7 +47,7 @@ record CoveredTwins(Session session, AliasRule rule, String original, Predicate<
                         .thenApply(done -> refusals));
     }
 
-    /** An archive that has outlasted a source's files is not those files. */
+    /** Whether the last listing of the source showed none of its files. An archive that has outlasted them is not those files. */
     static boolean isDeleted(@Nullable JobState owner, Obligation owed) {
         Obligation.Cover cover = owed.cover();
         return owner != null
@@ -60,10 +63,13 @@ record CoveredTwins(Session session, AliasRule rule, String original, Predicate<
     /** It still fails if a node of the archive is lost, which its caller can make again. */
     private CompletableFuture<Map<Integer, Refusal>> searchAlone(
             int key, List<Obligation> covering, Function<Integer, List<String>> nodesOf) {
-        List<Obligation> doubted = covering.stream()
-                .filter(needsManifest)
-                .filter(owed -> rule.couldRead(owed) && !isDeleted(session.ledger.find(owed.job()), owed))
-                .toList();
+        return needingManifests
+                .apply(covering.stream().filter(rule::couldRead).toList())
+                .thenCompose(doubted -> searchDoubted(key, doubted, nodesOf));
+    }
+
+    private CompletableFuture<Map<Integer, Refusal>> searchDoubted(
+            int key, List<Obligation> doubted, Function<Integer, List<String>> nodesOf) {
         return search(Map.of(key, doubted), nodesOf).exceptionallyCompose(failure -> {
             List<String> lost =
                     TaskFailedException.of(failure) instanceof Result.Lost trouble ? trouble.names() : List.of();

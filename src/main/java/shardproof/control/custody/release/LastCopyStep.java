@@ -170,13 +170,9 @@ final class LastCopyStep {
                 .flatMap(alike -> alike.all().stream())
                 .filter(owed -> !owed.isBlank())
                 .toList();
-        Set<String> relied = open.stream()
-                .filter(alike -> !candidates.request.certificateOnly() && rule.mayDestroyValues(alike.first()))
-                .flatMap(alike -> alike.all().stream())
-                .map(Obligation::id)
-                .collect(Collectors.toSet());
+
         return new ServedHomes(candidates, Lists.transform(questions, Question::shard))
-                .provedApart(owing, asking, without, owed -> relied.contains(owed.id()))
+                .provedApart(owing, asking, without, _ -> !candidates.request.certificateOnly())
                 .thenCompose(found -> {
                     Set<String> proved = found.lasting();
                     foundAtHome.addAll(proved);

@@ -27,6 +27,7 @@ import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.scans.ListingSnapshot;
 import shardproof.control.tasks.Session;
 import shardproof.job.Locations;
+import shardproof.job.SubmittedJob;
 import shardproof.ledger.JobState;
 import shardproof.manifest.Manifest;
 import shardproof.rules.Bindings;
@@ -104,6 +105,9 @@ public final class ReleaseCheck {
             Request.Ending.checkReason(request.waive());
         } else if (!request.risks().isEmpty()) {
             throw new BadInputException("a risk is named only with a waiver and its reason");
+        }
+        if (request.job() != null) {
+            SubmittedJob.check(request.job());
         }
         Patience patience = new Patience(session, caller);
         return patience.watch(session.environment

@@ -45,7 +45,12 @@ public final class ServedSources {
                 .toList();
         List<String> movedNodes =
                 moved.stream().map(nodes::get).flatMap(List::stream).distinct().toList();
-        var twins = new CoveredTwins(session, rule, "a file that has been cleared for deletion", this::needsManifest);
+        var twins = new CoveredTwins(
+                session,
+                rule,
+                "a file that has been cleared for deletion",
+                owed -> CompletableFuture.completedFuture(
+                        owed.stream().filter(this::needsManifest).toList()));
         return twins.find(own, shard -> requireNonNull(nodes.get(shard)))
                 .thenCombine(
                         twins.find(movedNodes.isEmpty() ? Map.of() : ofOtherJobs(), _ -> movedNodes),

@@ -63,7 +63,7 @@ class StolenKeyTest extends OnSite {
         site.write("source/shard=0/late", List.of(Row.of(0, 9)));
         site.write("archive/workspace=0/late", List.of(Row.of(0, 9)));
 
-        Result refused = onJob("verify", "--shard=0", "--release").expect(3);
+        Result refused = onJob("verify", "--shard=0", "--release").expect(1);
         assertThat(refused.err()).contains(STOLEN);
         onJob("audit").expect(0);
 
@@ -86,12 +86,12 @@ class StolenKeyTest extends OnSite {
         site.write("source/shard=0/late", List.of(Row.of(0, 9)));
         site.write("archive/workspace=0/late", List.of(Row.of(0, 9)));
 
-        Result refused = onJob("verify", "--shard=0", "--release").expect(3);
+        Result refused = onJob("verify", "--shard=0", "--release").expect(1);
 
         assertThat(refused.err()).contains(STOLEN, "erase has given up", "--risk stolen-key --risk accepted-loss");
         String waiver = "--waive=the thief cannot write rows";
-        onJob("verify", "--shard=0", "--release", waiver).expect(3);
-        onJob("verify", "--shard=0", "--release", waiver, "--risk=stolen-key").expect(3);
+        onJob("verify", "--shard=0", "--release", waiver).expect(1);
+        onJob("verify", "--shard=0", "--release", waiver, "--risk=stolen-key").expect(1);
         onJob("verify", ShownRisks.options(refused.err(), "--shard=0", "--release"))
                 .expect(0);
     }

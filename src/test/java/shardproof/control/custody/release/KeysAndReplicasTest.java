@@ -67,6 +67,7 @@ class KeysAndReplicasTest {
 
     private final Map<String, Bucket> buckets = new ConcurrentHashMap<>();
     private final Set<String> disabledKeys = ConcurrentHashMap.newKeySet();
+    private final Set<String> undecryptable = ConcurrentHashMap.newKeySet();
     private final Queue<LoopbackS3.Request> requests = new ConcurrentLinkedQueue<>();
     private volatile Answer rulesOfSource = NO_RULES;
     private volatile @Nullable Answer lifecycle;
@@ -99,7 +100,8 @@ class KeysAndReplicasTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"common", "rare"})
-    void eachKeyIsTriedOnceAndOneThatFailsStopsTheGate(String disabled) throws IOException {
+    void onAmazonEachKeyIsTriedOnceAndOneThatFailsStopsTheGate(String disabled) throws IOException {
+        onAmazon();
         for (int id = 0; id < 20; id++) {
             put("src/export/" + id, row(id));
             put("arc/rows/" + id, row(id).withHeader(KEY, id == 13 ? "rare" : "common"));
@@ -118,6 +120,33 @@ class KeysAndReplicasTest {
                 .filteredOn(request ->
                         request.method().equals("GET") && request.key().startsWith("rows/"))
                 .hasSize(2);
+    }
+
+    /** MinIO seals each object with the master key of its day, and calls them all AES256. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 7, 19})
+    void elsewhereNoFileVouchesForAnother(int lost) throws IOException {
+        for (int id = 0; id < 20; id++) {
+            put("src/export/" + id, row(id));
+            put("arc/rows/" + id, row(id).withHeader("x-amz-server-side-encryption", "AES256"));
+        }
+        Job job = verify("notes", "src/export/", "arc/rows/");
+        assertThat(check(job)).isNull();
+
+        undecryptable.add("rows/" + lost + ".parquet");
+
+        assertThat(check(job)).extracting(Refusal::code).isEqualTo(Code.FILE_UNREADABLE);
+    }
+
+    @Test
+    void aReplicaFarDownTheListingIsFoundOnAStoreThatShowsNoRules() throws IOException {
+        for (int id = 10; id < 50; id++) {
+            put("src/export/" + id, row(id));
+            put("arc/export/" + id, id == 49 ? replica(id) : row(id));
+        }
+        rulesOfSource = Answer.error(501, "NotImplemented");
+
+        assertRefused(verify("notes", "src/export/", "arc/export/"), "holds replicas");
     }
 
     @ParameterizedTest
@@ -179,12 +208,12 @@ class KeysAndReplicasTest {
     }
 
     @Test
-    void aTableThatIsKeptWholeAsksOnlyWitnessesThere() throws IOException {
+    void soDoesOneOfATableThatIsKeptWhole() throws IOException {
         Job job = otherTable("", "");
 
         requests.clear();
         assertThat(check(job)).isNull();
-        assertThat(requestsFor("HEAD", "rows/")).hasSizeBetween(1, 9);
+        assertEachIsAskedOnce(400);
     }
 
     /** The extra row may be the last copy of the one in the file with the dead key. */
@@ -296,7 +325,6 @@ class KeysAndReplicasTest {
 
     /** The source's only file has an owed id for its name. */
     @Test
-    @KnownBug("a job that keeps every value of its source takes the recorded keys of other archives")
     void aLastCopyInAFileNameIsKeptFromADeadKey() throws IOException {
         Job job = otherTable("", "");
         put("other/dump/1200", requireNonNull(bucket("other").objects().remove("dump/1.parquet")));
@@ -730,7 +758,8 @@ class KeysAndReplicasTest {
             if (reads && object.headers().containsKey("x-amz-storage-class")) {
                 return Answer.error(403, "InvalidObjectState");
             }
-            if (disabledKeys.contains(object.headers().getOrDefault(KEY, ""))) {
+            if (disabledKeys.contains(object.headers().getOrDefault(KEY, ""))
+                    || undecryptable.contains(request.key())) {
                 return Answer.error(400, "KMS.DisabledException");
             }
         }

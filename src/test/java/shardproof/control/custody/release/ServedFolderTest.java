@@ -252,6 +252,25 @@ class ServedFolderTest extends OnSite {
         assertThat(release(BUCKET, timed(time -> time))).containsOnly(Code.SIDES_OVERLAP);
     }
 
+    /** The first job last listed its source while that disk was away. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyAFreshListingShowsThatThoseFilesAreDeleted(boolean returned) throws IOException {
+        setTimes(WRITTEN);
+        releaseAndTakeTheArchiveAsSource("second", DISK);
+        copySource();
+        site.move("source", "away");
+        site.verify();
+        site.close();
+        served = returned ? "source" : "away";
+        if (returned) {
+            site.move("away", "source");
+        }
+        assumed = "visible-expiry, separate-copy";
+
+        assertThat(releaseAsServed(BUCKET, timed(time -> time))).containsOnly(returned ? Code.SIDES_OVERLAP : null);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void norIsItOnceTheWorkStoreIsWiped(boolean copy) throws IOException {
