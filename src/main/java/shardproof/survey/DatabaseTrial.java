@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
@@ -46,6 +49,7 @@ final class DatabaseTrial {
     private final List<String> notes;
     private final Map<String, Double> secondsByServer = new HashMap<>();
     private final Map<Integer, String> tablesByShard = new TreeMap<>();
+    private final Set<String> sideEffects = new TreeSet<>();
     private long rows;
     private long bytes;
 
@@ -81,6 +85,11 @@ final class DatabaseTrial {
                 }
             }
         }
+        if (!sideEffects.isEmpty()) {
+            notes.add("A release with --sql delete would be refused, since the deletion would reach "
+                    + sideEffects.stream().map(FileFault::quote).collect(Collectors.joining(", "))
+                    + ". See docs/databases.md.");
+        }
         if (bytes > 0) {
             noteLoad(shards.stream().anyMatch(shard -> job.sources().get(shard).readsDatabase()));
         }
@@ -102,6 +111,7 @@ final class DatabaseTrial {
                 Optional.ofNullable(SharedTables.refusal(tablesByShard, shard, table))
                         .ifPresent(shared -> problems.add(shared.code(), shared.reason()));
             }
+            sideEffects.addAll(database.sideEffects(table));
             var first = new SliceRows(database, selection, database.firstSlice(selection, SAMPLE_ROWS));
             scanner.scan(first, new FileRole.Data(shard, shard, Map.of()), RowReader.RowGroups.ALL, null, batch -> {
                 sampledRows += batch.size();

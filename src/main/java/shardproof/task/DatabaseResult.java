@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
 import shardproof.input.database.KeySlice;
 import shardproof.input.database.RowSelection;
+import shardproof.input.database.ScriptTarget;
 import shardproof.input.database.ServerPosition;
 import shardproof.reconcile.Digest;
 
@@ -17,7 +18,8 @@ public sealed interface DatabaseResult extends Result {
      *
      * @param origin names the very table and server, which every later step of the read must find again
      * @param wholeTable whether the table has no other rows than these. A script tests that itself, so then it is null.
-     * @param unguarded why a read of this server licenses no deletion without a script; null if it does
+     * @param unguarded why a read of this server licenses no deletion with the script that was asked for, or without one; null if it does
+     * @param target where that script may run
      */
     @JsonTypeName("table-count")
     record TableCount(
@@ -26,7 +28,8 @@ public sealed interface DatabaseResult extends Result {
             long rows,
             @Nullable Boolean wholeTable,
             @Nullable Refusal unguarded,
-            ServerPosition server)
+            ServerPosition server,
+            @Nullable ScriptTarget target)
             implements DatabaseResult {}
 
     @JsonTypeName("table-cut")

@@ -7,6 +7,7 @@ import shardproof.input.database.KeySlice;
 import shardproof.input.database.ReleasedSlices;
 import shardproof.input.database.RowSelection;
 import shardproof.input.database.ScriptOptions;
+import shardproof.input.database.ScriptTarget;
 import shardproof.input.database.TableContent;
 import shardproof.job.SourceDatabase;
 
@@ -61,8 +62,10 @@ public sealed interface DatabaseTask<R extends Result> extends Task<R> {
             int shard, TableContent content, @Nullable List<String> scanned)
             implements DatabaseTask<ListingResult.Listed> {}
 
-    /** Puts the slices into the evidence, and their script if one is asked for. */
+    /** Puts the slices into the evidence, and their script if one is asked for. A table that is gone has no {@code target}. */
     @JsonTypeName("save-slices")
-    record SaveSlices(ReleasedSlices slices, @Nullable ScriptOptions script)
-            implements DatabaseTask<DatabaseResult.SlicesSaved> {}
+    record SaveSlices(
+            ReleasedSlices slices,
+            @Nullable ScriptOptions script,
+            @Nullable ScriptTarget target) implements DatabaseTask<DatabaseResult.SlicesSaved> {}
 }

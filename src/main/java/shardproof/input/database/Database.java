@@ -1,5 +1,6 @@
 package shardproof.input.database;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -127,9 +128,28 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    /** Null unless another server may take the table's writes, so that only a script could tell what they have changed. */
-    public @Nullable Refusal unguardedRefusal(DatabaseTable table) throws InputException {
-        String script = url.engine() == Engine.POSTGRESQL ? " Or use --sql, whose script tests the rows there." : "";
+    /** See {@link ScriptTarget#exact}. */
+    public ScriptTarget scriptTarget(DatabaseTable table, boolean exact) throws InputException {
+        return locked(
+                table, sql -> ScriptTarget.of(sql, table, dialect.position(sql).identifier(), exact));
+    }
+
+    /** What would stop a script that deletes from the table. */
+    public List<String> sideEffects(DatabaseTable table) throws InputException {
+        var delete = new ScriptOptions(ScriptOptions.Action.DELETE, List.of());
+        return url.engine() != Engine.POSTGRESQL
+                ? List.of()
+                : locked(table, sql -> Lists.transform(SideEffects.find(sql, table, delete), List::getFirst));
+    }
+
+    /**
+     * Null unless another server may take the table's writes, so that only a script could tell what they have changed.
+     *
+     * @param exact see {@link ScriptTarget#exact}. Such a script knows only the server that was read.
+     */
+    public @Nullable Refusal unguardedRefusal(DatabaseTable table, boolean exact) throws InputException {
+        String script =
+                url.engine() == Engine.POSTGRESQL && !exact ? " Or use --sql, whose script tests the rows there." : "";
         return locked(
                         table,
                         sql -> dialect.position(sql).readOnly()

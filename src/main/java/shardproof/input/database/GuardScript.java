@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Sha256;
 import shardproof.input.InputException;
@@ -12,7 +13,7 @@ import shardproof.job.Engine;
 /**
  * Writes a script for psql that removes exactly the rows that were read, and rolls back on any other. The server checks
  * what it removes within the statement that removes it, since no check by a client covers the moment in between. The same
- * content gives the same script.
+ * content and target give the same script.
  */
 public final class GuardScript {
     /** Renaming a schema takes no lock on its tables, so a name can lead to another table from one statement to the next. */
@@ -20,7 +21,11 @@ public final class GuardScript {
 
     private static final String RENAMED = "the name has come to mean another table";
 
+    /** A member that is half detached, or attached anew each time, is never locked. */
+    private static final int LOCK_ATTEMPTS = 10;
+
     private final TableContent content;
+    private final ScriptTarget target;
     private final DatabaseTable table;
     private final String tableName;
     private final Dialect dialect;
@@ -28,8 +33,9 @@ public final class GuardScript {
     private final String tree;
     private final String rowHash;
 
-    private GuardScript(TableContent content, ScriptOptions options) {
+    private GuardScript(TableContent content, ScriptOptions options, ScriptTarget target) {
         this.content = content;
+        this.target = target;
         table = content.selection().table();
         tableName = PostgresSql.name(table.schema(), table.name());
         dialect = Dialect.of(table.engine());
@@ -38,9 +44,14 @@ public final class GuardScript {
         rowHash = "pg_catalog.sha256(" + SentRow.of(table) + ") AS hash";
     }
 
-    public static String write(TableContent content, ScriptOptions options) throws InputException {
+    /** {@code target} is null if the table is gone. The script then does nothing, since any table of that name is another. */
+    public static String write(TableContent content, ScriptOptions options, @Nullable ScriptTarget target)
+            throws InputException {
         requireSupported(content.selection().table().engine());
-        var script = new GuardScript(content, options);
+        if (target == null) {
+            return "\\echo shardproof: the table was absent at the release\n";
+        }
+        var script = new GuardScript(content, options, target);
         return switch (options.action()) {
             case DELETE -> script.deleteSlices();
             case DROP -> script.dropTable();
@@ -69,7 +80,7 @@ public final class GuardScript {
                     + "EXIT WHEN pass = 2;\n"
                     + sum("DELETE FROM " + rowsOf(slice) + "\nRETURNING " + rowHash)
                     + require("found_rows = 0 OR " + matches(slice), differs(index));
-            script.append(block(lock("ROW EXCLUSIVE")
+            script.append(block(lock("ROW EXCLUSIVE", "RowExclusiveLock")
                     + "-- The second pass sees what was attached while the rows were deleted.\nFOR pass IN 1..2 LOOP\n"
                     + passes.indent(2)
                     + "END LOOP;\nRAISE NOTICE 'shardproof: " + sliceName(index) + ": deleted % rows', found_rows;\n"));
@@ -82,8 +93,9 @@ public final class GuardScript {
         var body = new StringBuilder("IF NOT EXISTS (\n"
                 + (tree + "SELECT FROM tree").indent(2)
                 + ") THEN\n  RAISE NOTICE 'shardproof: the table is absent';\n  RETURN;\nEND IF;\n"
-                + lock("SHARE ROW EXCLUSIVE")
-                + refuseHazards());
+                + lock("SHARE ROW EXCLUSIVE", "ShareRowExclusiveLock")
+                + refuseHazards()
+                + require("all_locked", "the table keeps gaining partitions, and is left as it was"));
         for (int index = 0; index < content.slices().size(); index++) {
             SliceSum slice = content.slices().get(index);
             if (slice.rows() > 0) {
@@ -121,17 +133,29 @@ public final class GuardScript {
                         "pg_catalog.current_setting('transaction_isolation') = 'read committed'",
                         "run this script with the isolation level READ COMMITTED")
                 + statements(PostgresSql.SETTINGS)
+                + require(
+                        target.isDatabase(),
+                        "this is not the database that the release read"
+                                + (target.exact() == null
+                                        ? ""
+                                        : ", or its server has restarted since, so release again"))
                 + "SET LOCAL lock_timeout = '30s';\n";
-        return "\nDO $guard$\n<<guard>>\nDECLARE\n  locked pg_catalog.oid;\n  members pg_catalog.oid[];\n  hazard pg_catalog.text;\n  found_rows bigint;\n  found_sum pg_catalog.text;\nBEGIN\n"
+        return "\nDO $guard$\n<<guard>>\nDECLARE\n  locked pg_catalog.oid;\n  members pg_catalog.oid[];\n  all_locked boolean;\n  hazard pg_catalog.text;\n  found_rows bigint;\n  found_sum pg_catalog.text;\nBEGIN\n"
                 + (start + body).indent(2) + "END\n$guard$;\n";
     }
 
-    private String lock(String mode) {
-        return "LOCK TABLE " + tableName + " IN " + mode + " MODE;\n"
+    /** LOCK TABLE lists the partitions before it waits for them, so it misses one that is attached to those meanwhile. */
+    private String lock(String mode, String modeInCatalog) {
+        String held = "SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND granted AND mode = '"
+                + modeInCatalog + "'";
+        String attempt = "LOCK TABLE " + tableName + " IN " + mode + " MODE;\n"
                 + tree + "SELECT " + named() + ", pg_catalog.array_agg(id) INTO locked, members FROM tree;\n"
-                + require(
-                        "EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = guard.locked)",
-                        RENAMED);
+                + require("guard.locked IN (" + held + ")", RENAMED)
+                + "all_locked := guard.members <@ ARRAY(" + held + ");\nEXIT WHEN all_locked;\n";
+        return "FOR attempt IN 1.." + LOCK_ATTEMPTS + " LOOP\n" + attempt.indent(2) + "END LOOP;\n"
+                + (target.exact() == null
+                        ? ""
+                        : require("guard.locked = " + target.exact().tableOid(), RENAMED));
     }
 
     private String named() {

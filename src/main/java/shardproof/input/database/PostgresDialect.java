@@ -34,7 +34,7 @@ final class PostgresDialect extends Dialect {
     private static final DateTimeFormatter AFTER_YEAR =
             DateTimeFormatter.ofPattern("-MM-dd HH:mm:ss.SSSSSS", Locale.ROOT);
 
-    private static final String STARTED =
+    static final String STARTED =
             "pg_catalog.encode(pg_catalog.timestamptz_send(pg_catalog.pg_postmaster_start_time()), 'hex')";
 
     /** A system's standbys count as one, since they may share an address, and none licenses a deletion without a script. */

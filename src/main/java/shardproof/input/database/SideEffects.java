@@ -22,10 +22,15 @@ final class SideEffects {
               AND 'logical' IN (current_setting('wal_level'), current_setting('effective_wal_level', true))
             """.formatted(STANDBYS);
 
-    /** These change other rows in the same database, so no script runs beside them, whatever is allowed. */
+    /** These change other rows in the same database, so no script runs beside them, whatever is allowed. A partition's
+     * copy of a foreign key goes by the name of the declared one. */
     private static final String LOCAL_TO_DELETE = """
-            SELECT 'the foreign key ', conname::text FROM pg_constraint JOIN tree ON confrelid = id
-            WHERE contype = 'f' AND confdeltype NOT IN ('a', 'r')
+            SELECT 'the foreign key ', name FROM (
+              WITH RECURSIVE named (name, parent) AS (
+                SELECT conname::text, conparentid FROM pg_constraint JOIN tree ON confrelid = id
+                WHERE contype = 'f' AND confdeltype NOT IN ('a', 'r')
+                UNION SELECT conname::text, conparentid FROM pg_constraint JOIN named ON oid = parent)
+              SELECT name FROM named WHERE parent = 0) AS declared
             UNION ALL SELECT 'the trigger ', tgname::text FROM pg_trigger JOIN tree ON tgrelid = id
             WHERE tgtype & 8 <> 0 AND tgenabled <> 'D'
               AND NOT EXISTS (SELECT FROM pg_constraint WHERE oid = tgconstraint AND contype = 'f')
@@ -45,8 +50,8 @@ final class SideEffects {
     private static final String OF_DROP = """
             SELECT 'the event trigger ', evtname::text FROM pg_event_trigger
             WHERE evtenabled <> 'D' AND evtevent IN ('ddl_command_start', 'ddl_command_end', 'sql_drop')
-              AND (evttags IS NULL OR 'DROP TABLE' = ANY (evttags))
-            """;
+              AND (evttags IS NULL OR 'DROP TABLE' = ANY (evttags) OR ('ALTER TABLE' = ANY (evttags) AND EXISTS (%s)))
+            """.formatted(PoliteDrop.REFERRING);
 
     private SideEffects() {}
 
@@ -64,12 +69,17 @@ final class SideEffects {
                 + Sql.list(allowed, PostgresSql::literal) + "]::text[])\n";
     }
 
-    /** A release can take hours, so the operator may allow it a trigger that is disabled only while the script runs. */
-    static void requireNone(Sql sql, DatabaseTable table, ScriptOptions options) throws SQLException, InputException {
+    /** A description and a name of each that the options do not allow. */
+    static List<List<String>> find(Sql sql, DatabaseTable table, ScriptOptions options) throws SQLException {
         String effects =
                 options.action() == ScriptOptions.Action.DELETE ? OF_DELETE + "UNION ALL " + LOCAL_TO_DELETE : OF_DROP;
-        List<List<String>> found = sql.rows(PostgresSql.tree(table.schema(), table.name())
+        return sql.rows(PostgresSql.tree(table.schema(), table.name())
                 + select("DISTINCT kind || name, name", effects, options.allow()) + "ORDER BY 1");
+    }
+
+    /** A release can take hours, so the operator may allow it a trigger that is disabled only while the script runs. */
+    static void requireNone(Sql sql, DatabaseTable table, ScriptOptions options) throws SQLException, InputException {
+        List<List<String>> found = find(sql, table, options);
         if (!found.isEmpty()) {
             throw new InputException(
                     Code.DATABASE_SIDE_EFFECT,

@@ -22,6 +22,7 @@ import shardproof.input.database.ServerPosition;
 import shardproof.input.database.SliceSum;
 import shardproof.job.Job;
 import shardproof.job.ListingFindings;
+import shardproof.job.ShardScheme;
 import shardproof.manifest.Span;
 import shardproof.reconcile.Digest;
 import shardproof.scan.RowScanner;
@@ -115,6 +116,7 @@ public final class DatabaseRunner {
         if (script != null) {
             database.requireSafe(selection, script);
         }
+        boolean exact = ShardScheme.originOf(job, task.shard()) != null;
         ServerPosition server = database.position(selection.table());
         long rows = database.count(selection);
         return new DatabaseResult.TableCount(
@@ -122,8 +124,9 @@ public final class DatabaseRunner {
                 origin,
                 rows,
                 script == null ? database.isWhole(selection, rows) : null,
-                database.unguardedRefusal(selection.table()),
-                server);
+                script == null || exact ? database.unguardedRefusal(selection.table(), exact) : null,
+                server,
+                script == null ? null : database.scriptTarget(selection.table(), exact));
     }
 
     private static Result read(Database database, DatabaseTask.ReadSlice task, TaskContext context) throws IOException {
@@ -144,7 +147,7 @@ public final class DatabaseRunner {
                 evidence.put(Json.bytes(task.slices())),
                 task.script() == null
                         ? null
-                        : evidence.put(GuardScript.write(task.slices().content(), task.script())
+                        : evidence.put(GuardScript.write(task.slices().content(), task.script(), task.target())
                                 .getBytes(UTF_8)));
     }
 }

@@ -99,6 +99,13 @@ public final class DatabaseServer implements AutoCloseable {
         start(started, "");
     }
 
+    /** Only for a server of the caller's own. */
+    void restartPostgres() throws Exception {
+        run(postgres("pg_ctl", "stop -D data -m fast"));
+        process.waitFor();
+        start(started, "postgres");
+    }
+
     /** A standby of this PostgreSQL server, which cancels a query as soon as that holds up the replay. */
     DatabaseServer replica() throws Exception {
         var replica = new DatabaseServer(product);

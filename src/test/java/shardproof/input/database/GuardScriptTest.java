@@ -262,6 +262,84 @@ class GuardScriptTest extends OnDatabase {
     }
 
     @Test
+    void aPartitionThatNoRowRefersToIsDroppedUnderAForeignKeyWhichStays() throws Exception {
+        admin.execute("CREATE TABLE side (id int REFERENCES notes); INSERT INTO side VALUES (1), (11)");
+        run(drop).expect(PSQL_SCRIPT_FAILED);
+        assertThat(ids()).hasSize(13);
+
+        admin.execute("DELETE FROM side WHERE id = 1");
+        run(drop).expect(0);
+
+        assertThat(admin.values("SELECT to_regclass('old')")).containsExactly("");
+        run("\\set ON_ERROR_STOP on\nINSERT INTO side VALUES (15)").expect(PSQL_SCRIPT_FAILED);
+    }
+
+    @Test
+    void aDropThatAViewStopsSuggestsNoCascade() throws Exception {
+        admin.execute("CREATE VIEW glance AS TABLE old");
+
+        assertThat(assertChangesNothing(drop)).contains("glance").doesNotContain("CASCADE");
+    }
+
+    @Test
+    void aForeignKeyIsAllowedForAllPartitionsByItsOneName() throws Exception {
+        admin.execute("CREATE TABLE side (id int CONSTRAINT side_notes REFERENCES notes ON DELETE CASCADE)");
+        for (String table : List.of("notes", "old")) {
+            RowSelection selection = content(table).selection();
+
+            assertThat(database.sideEffects(selection.table())).containsExactly("the foreign key side_notes");
+            database.requireSafe(selection, new ScriptOptions(ScriptOptions.Action.DELETE, List.of("side_notes")));
+        }
+    }
+
+    @Test
+    void aRowOfASubpartitionThatIsAttachedWhileTheDropWaitsKeepsTheTable() throws Exception {
+        admin.execute("""
+                CREATE TABLE deep (LIKE notes INCLUDING ALL) PARTITION BY RANGE (id);
+                CREATE TABLE middle PARTITION OF deep DEFAULT PARTITION BY RANGE (id);
+                CREATE TABLE leaf PARTITION OF middle FOR VALUES FROM (0) TO (10);
+                INSERT INTO deep TABLE old;
+                CREATE TABLE loaded (LIKE deep INCLUDING ALL)
+                """);
+        String script = dropScript(content("deep"));
+        try (Connection other = server.admin(name)) {
+            // The script waits at the first leaf, until the loader has begun to write.
+            new Sql(other).execute("BEGIN; LOCK TABLE leaf IN ROW EXCLUSIVE MODE");
+            admin.execute("BEGIN; ALTER TABLE middle ATTACH PARTITION loaded FOR VALUES FROM (-9) TO (0)");
+            FutureTask<Result> running = inBackground(() -> run(script));
+            await(admin, WAITING);
+            admin.execute("COMMIT; BEGIN; INSERT INTO loaded VALUES (-1, 'late')");
+            new Sql(other).execute("COMMIT");
+            await(admin, WAITING + " AND relation = 'loaded'::regclass");
+            admin.execute("COMMIT");
+
+            running.get().expect(PSQL_SCRIPT_FAILED);
+        }
+        assertThat(admin.values("SELECT body FROM loaded")).containsExactly("late");
+    }
+
+    @Test
+    void neitherScriptRunsInAnotherDatabaseWithEqualRows() throws Exception {
+        String copy = name + "_copy";
+        admin.execute("CREATE DATABASE " + copy);
+        try (Connection other = server.admin(copy)) {
+            var sql = new Sql(other);
+            sql.execute("""
+                    CREATE TABLE notes (id int PRIMARY KEY, body text) PARTITION BY RANGE (id);
+                    CREATE TABLE old PARTITION OF notes FOR VALUES FROM (-5) TO (10);
+                    INSERT INTO notes SELECT n, 'é' || n FROM generate_series(0, 9) n
+                    """);
+
+            for (String script : List.of(delete, drop)) {
+                Result.of(server.psql(copy, Files.writeString(root.resolve("script.sql"), script)))
+                        .expect(PSQL_SCRIPT_FAILED);
+            }
+
+            assertThat(sql.values("SELECT id FROM notes")).hasSize(10);
+        }
+    }
+
+    @Test
     void harmlessKeysAndTriggersAreNoObstacle() throws Exception {
         admin.execute("""
                 CREATE TABLE side (id int REFERENCES notes ON UPDATE CASCADE); INSERT INTO side VALUES (11);

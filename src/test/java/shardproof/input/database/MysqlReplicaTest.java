@@ -70,6 +70,6 @@ class MysqlReplicaTest extends OnDatabase {
 
     private Refusal refusal() throws Exception {
         database.close();
-        return database.unguardedRefusal(database.inspect("notes"));
+        return database.unguardedRefusal(database.inspect("notes"), false);
     }
 }

@@ -181,12 +181,20 @@ abstract class OnDatabase {
         return content;
     }
 
-    static String deleteScript(TableContent content, String... allow) throws InputException {
-        return GuardScript.write(content, new ScriptOptions(ScriptOptions.Action.DELETE, List.of(allow)));
+    String deleteScript(TableContent content, String... allow) throws InputException {
+        return GuardScript.write(
+                content, new ScriptOptions(ScriptOptions.Action.DELETE, List.of(allow)), targetOf(content));
     }
 
-    static String dropScript(TableContent content, String... allow) throws InputException {
-        return GuardScript.write(content, new ScriptOptions(ScriptOptions.Action.DROP, List.of(allow)));
+    String dropScript(TableContent content, String... allow) throws InputException {
+        return GuardScript.write(
+                content, new ScriptOptions(ScriptOptions.Action.DROP, List.of(allow)), targetOf(content));
+    }
+
+    private ScriptTarget targetOf(TableContent content) throws InputException {
+        return product() == Product.POSTGRES
+                ? database.scriptTarget(content.selection().table(), false)
+                : null;
     }
 
     private static void require(Refusal refusal) throws InputException {

@@ -41,6 +41,14 @@ class PlannedTableTest extends OnNotes {
         assertThat(plan(0).path("notes").toString()).contains("could not read the table of shard 0");
     }
 
+    @Test
+    void whatWouldStopAScriptIsNoted() throws Exception {
+        describeSource(EXPORT);
+        admin.execute("CREATE TABLE side (id int CONSTRAINT side_notes REFERENCES notes ON DELETE CASCADE)");
+
+        assertThat(plan(0).path("notes").toString()).contains("side_notes");
+    }
+
     private JsonNode plan(int exitCode) {
         return Result.run("plan", jobFile, "--json").expect(exitCode).json();
     }

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.postgresql.PGConnection;
@@ -92,7 +93,10 @@ final class ReadBenchmark {
                     return sums;
                 });
             }
-            String script = OnDatabase.deleteScript(new TableContent(selection, sums));
+            String script = GuardScript.write(
+                    new TableContent(selection, sums),
+                    new ScriptOptions(ScriptOptions.Action.DELETE, List.of()),
+                    new ScriptTarget(null, null, null));
             time("plain DELETE", () -> {
                 admin.execute("BEGIN; DELETE FROM revisions; ROLLBACK");
                 return rows;

@@ -48,7 +48,7 @@ class SplitTransactionTest extends OnDatabase {
             assertRefused(Code.TRY_AGAIN, () -> pooled.checksum(selection, KeySlice.ALL));
             assertRefused(Code.TRY_AGAIN, () -> pooled.isWhole(selection, rows));
             diverted.set(product == Product.POSTGRES ? "pg_subscription_rel" : "@@read_only");
-            assertRefused(Code.TRY_AGAIN, () -> pooled.unguardedRefusal(table));
+            assertRefused(Code.TRY_AGAIN, () -> pooled.unguardedRefusal(table, false));
         }
     }
 

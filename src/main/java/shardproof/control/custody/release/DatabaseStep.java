@@ -31,6 +31,7 @@ import shardproof.input.database.DatabaseColumn;
 import shardproof.input.database.GuardSum;
 import shardproof.input.database.ReleasedSlices;
 import shardproof.input.database.ScriptOptions;
+import shardproof.input.database.ScriptTarget;
 import shardproof.input.database.ServerPosition;
 import shardproof.input.database.TableContent;
 import shardproof.job.Job;
@@ -260,7 +261,7 @@ final class DatabaseStep {
     }
 
     private void requireCurrent(DatabaseResult.TableCount count) {
-        TableRead.require(request.sql() == null ? count.unguarded() : null);
+        TableRead.require(count.unguarded());
     }
 
     private boolean isSource(int shard) {
@@ -297,7 +298,7 @@ final class DatabaseStep {
         if (!request.release()) {
             return Futures.done();
         }
-        ScriptOptions options = request.sql();
+        ScriptOptions options = found == null && hasScriptAsAsked(last, slices) ? null : request.sql();
         DatabaseResult.TableCount count = found == null ? null : found.count();
         ComparedTable.Script kept =
                 last != null && last.slices().equals(slices) ? last.table().script() : null;
@@ -305,7 +306,8 @@ final class DatabaseStep {
                 .map(DatabaseColumn::name)
                 .filter(session.job.settingsOf(shard).uncompared()::contains)
                 .toList();
-        return session.run(new DatabaseTask.SaveSlices(slices, options))
+        ScriptTarget target = count == null || options == null ? null : requireNonNull(count.target());
+        return session.run(new DatabaseTask.SaveSlices(slices, options, target))
                 .thenApply(saved -> new ComparedTable(
                         database.address().place(),
                         database.table(),
@@ -319,6 +321,18 @@ final class DatabaseStep {
                                         options.action().toString(), options.allow(), requireNonNull(saved.script())),
                         found == null ? requireNonNull(last).table().server() : describe(found)))
                 .thenAccept(table -> compared.put(shard, table));
+    }
+
+    /** A dropped table shows no place for a new script to run in. */
+    private boolean hasScriptAsAsked(@Nullable LicensedRows last, ReleasedSlices slices) {
+        ScriptOptions asked = request.sql();
+        ComparedTable.Script script = last == null || !last.slices().equals(slices)
+                ? null
+                : last.table().script();
+        return asked != null
+                && script != null
+                && script.action().equals(asked.action().toString())
+                && script.allow().equals(asked.allow());
     }
 
     private @Nullable SourceDatabase databaseOf(int shard) {
