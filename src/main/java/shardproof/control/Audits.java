@@ -46,6 +46,7 @@ import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.FailedAudits;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.MoveRule;
+import shardproof.rules.custody.Obligation;
 import shardproof.store.Place;
 import shardproof.store.Stores;
 import shardproof.task.JobContext;
@@ -53,8 +54,8 @@ import shardproof.task.ProbeTask;
 
 /**
  * Starts audits, which change no job. An audit of a job's own archive is a run of that job, so that its findings are
- * recorded. Any other is a run of a temporary copy, which has the job's obligations and the other archive. The
- * caller reads the result under an {@link AuditName}.
+ * recorded. Any other is a run of a temporary copy, which has the job's obligations and the other archive. If releases have
+ * moved the rows there, the job records that audit as its own too. The caller reads the result under an {@link AuditName}.
  */
 final class Audits {
     /** Long enough for whoever waits on an audit to read its result. */
@@ -94,10 +95,13 @@ final class Audits {
                 : await(intake.offLoop(
                         () -> MapEdits.toKept(request.job(), request.map(), kept.job(), intake.evidence())));
         boolean own = !request.detached()
-                && new PlaceRule(kept.job(), kept.pins()).isAtArchive(request.places())
+                && kept.places().isAtArchive(request.places())
                 && AuditTerms.answers(kept.job(), request.job(), toKept);
 
         Job job = own ? kept.job() : copy(kept, request);
+        Home read = Home.of(job, null, null);
+        boolean recorded = own
+                || (!request.detached() && MoveRule.isDestination(read, kept.job(), owedBy(kept, shards), ledger.custodies()));
         var audit =
                 new Run.Audit(environment.randomId(), request.shards() == null, request.first(), reread(request, kept));
         Command.Stamp stamp = environment.stamp(caller.name());
@@ -110,19 +114,19 @@ final class Audits {
         }
         String obstacle = coldObjects(job);
         if (obstacle != null) {
-            return new Reply.Auditing(job, shards, null, obstacle, own);
+            return new Reply.Auditing(job, shards, null, obstacle, recorded);
         }
         Run wanted = new Run(shards, true, false, stamp)
                 .withAudit(audit)
                 .withClientPlaces(Maps.transformValues(request.places(), Place::name));
         long run = await(intake.appendFor(caller, new Command.Audit(job.name(), wanted), null));
         var name = AuditName.of(ledger.state(job.name()), job.archivePath(), run, audit.id());
-        return new Reply.Auditing(job.withName(name.toString()), shards, run, null, own);
+        return new Reply.Auditing(job.withName(name.toString()), shards, run, null, recorded);
     }
 
     /** An audit under another job file may have found a fault that the job's own scans lack, and only a new read can end that. */
     private static @Nullable Double reread(Request.Audit request, JobState kept) {
-        return new FailedAudits(kept.job(), new PlaceRule(kept.job(), kept.pins()))
+        return new FailedAudits(kept.job(), kept.places())
                         .standing(kept.audits()).values().stream()
                                 .allMatch(failure -> failure.report().own())
                 ? request.reread()
@@ -132,12 +136,7 @@ final class Audits {
     /** An archive that was released as a source is meant to be empty, so its job's audit reads the one that the rows went to. */
     private Request.Audit followingMove(Request.Audit asked, JobState kept, List<Integer> shards) {
         Job job = asked.job();
-        Home home = MoveRule.destination(
-                job,
-                shards.stream()
-                        .flatMap(shard -> kept.custody().open(shard).stream())
-                        .toList(),
-                ledger.custodies());
+        Home home = MoveRule.destination(job, owedBy(kept, shards), ledger.custodies());
         if (home == null || !job.archivePath().equals(kept.job().archivePath())) {
             return asked;
         }
@@ -157,6 +156,12 @@ final class Audits {
             // The finding at the old path names the new one.
             return asked;
         }
+    }
+
+    private static List<Obligation> owedBy(JobState kept, List<Integer> shards) {
+        return shards.stream()
+                .flatMap(shard -> kept.custody().open(shard).stream())
+                .toList();
     }
 
     /** The job that runs the audit of this name, or the name itself if it is a job's. */

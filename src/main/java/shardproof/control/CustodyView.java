@@ -20,12 +20,12 @@ import shardproof.api.ShardStatus;
 import shardproof.api.ShardStatus.Alarm;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.control.custody.proof.KnownDamage;
 import shardproof.control.custody.release.LossStep;
 import shardproof.control.service.ShardViews;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
-import shardproof.rules.PlaceRule;
 import shardproof.rules.Release;
 import shardproof.rules.ShardState;
 import shardproof.rules.Trail;
@@ -48,16 +48,18 @@ final class CustodyView {
     private final JobState job;
     private final Custody custody;
     private final List<Custody> custodies;
+    private final KnownDamage damage;
     private final FailedAudits audits;
     private final SortedMap<Integer, Failure> failures;
     private final Set<String> acceptedLosses;
 
     /** {@code custodies} are those of all jobs. */
-    CustodyView(JobState job, List<Custody> custodies) {
+    CustodyView(JobState job, List<Custody> custodies, KnownDamage damage) {
+        this.damage = damage;
         this.job = job;
         this.custodies = custodies;
         custody = job.custody();
-        audits = new FailedAudits(job.job(), new PlaceRule(job.job(), job.pins()));
+        audits = new FailedAudits(job.job(), job.places());
         failures = audits.standing(job.audits());
         acceptedLosses = LossStep.unproved(custody, custodies);
     }
@@ -113,9 +115,22 @@ final class CustodyView {
 
     private List<Alarm> alarms(int shard) {
         Failure failure = failure(shard);
-        return Stream.of(lastCopy(shard), failure == null ? unproved(shard) : alarmOf(failure), differingTable(shard))
+        Alarm own = failure == null ? unproved(shard) : alarmOf(failure);
+        return Stream.of(lastCopy(shard), own == null ? sharedDamage(shard) : own, differingTable(shard))
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    private @Nullable Alarm sharedDamage(int shard) {
+        return custody.open(shard).stream()
+                .filter(owed -> !owed.isBlank() && owed.state() == Obligation.State.PROVED && !job.temporary())
+                .flatMap(owed -> damage.unseenBy(job, owed).stream())
+                .findFirst()
+                .map(seen -> new Alarm(
+                        Code.ARCHIVE_IN_DOUBT,
+                        "the job %s found damage in the same archive at %s, and this job has not looked there since. Delete nothing until you have audited it"
+                                .formatted(seen.job().job().name(), seen.since())))
+                .orElse(null);
     }
 
     private @Nullable Alarm differingTable(int shard) {

@@ -26,6 +26,7 @@ import shardproof.common.Code;
 import shardproof.common.Sha256;
 import shardproof.control.custody.audit.AuditName;
 import shardproof.control.custody.audit.AuditResult;
+import shardproof.control.custody.proof.KnownDamage;
 import shardproof.control.custody.release.Statements;
 import shardproof.control.service.JobHistory;
 import shardproof.control.service.ShardViews;
@@ -143,7 +144,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
         }
         return state == null
                 ? status
-                : new CustodyView(state, ledger.custodies())
+                : new CustodyView(state, ledger.custodies(), new KnownDamage(ledger.states()))
                         .addTo(status, request.offenders() ? this::nodeIfReadable : _ -> Optional.empty());
     }
 
@@ -158,8 +159,9 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
 
     private List<String> jobsWithAlarms() {
         List<Custody> custodies = ledger.custodies();
+        var damage = new KnownDamage(ledger.states());
         return ledger.states().stream()
-                .filter(state -> !state.temporary() && new CustodyView(state, custodies).hasAlarm())
+                .filter(state -> !state.temporary() && new CustodyView(state, custodies, damage).hasAlarm())
                 .map(state -> state.job().name())
                 .toList();
     }

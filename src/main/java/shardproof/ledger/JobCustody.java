@@ -29,6 +29,7 @@ import shardproof.rules.custody.FailedAudits;
 import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Lifetime;
+import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OutdatingRule;
 import shardproof.rules.custody.ProofRule;
@@ -202,8 +203,10 @@ final class JobCustody {
             List<AuditReport> all =
                     Stream.concat(audits.stream(), Stream.of(report)).toList();
             Job job = definition.context.job();
+            Map<String, String> pins =
+                    version >= Entry.LINKED ? MoveRule.pinsOrHomes(job, definition.pins, owed) : definition.pins;
             audits = version >= Entry.UNMIXED
-                    ? new FailedAudits(job, new PlaceRule(job, definition.pins)).worthKeeping(all, KEPT_AUDITS)
+                    ? new FailedAudits(job, new PlaceRule(job, pins)).worthKeeping(all, KEPT_AUDITS)
                     : all.stream().skip(Math.max(0, all.size() - KEPT_AUDITS)).toList();
             auditedAt = report.countsAsLast() ? report.vouchesSince() : auditedAt;
             shards.history.addAudit(report);

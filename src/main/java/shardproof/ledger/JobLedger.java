@@ -35,6 +35,7 @@ import shardproof.rules.ShardState;
 import shardproof.rules.Terms;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
 import shardproof.task.Chunk;
 import shardproof.task.JobContext;
@@ -474,6 +475,12 @@ final class JobLedger {
         if (from.equals(to) && PinRule.moved(definition.pins, before, job).contains(FileRole.ARCHIVE)) {
             from += storeOf(before);
             to += storeOf(job);
+        }
+        if (version >= Entry.LINKED
+                && from.equals(to)
+                && !Home.of(job, null, null).holds(Home.of(before, null, null))) {
+            from = before.archivePath();
+            to = job.archivePath();
         }
         if (version >= Entry.CHECKPOINTED
                 && !from.equals(to)

@@ -25,6 +25,7 @@ import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.reconcile.Digest;
 import shardproof.rules.Decision;
+import shardproof.rules.PlaceRule;
 import shardproof.rules.Release;
 import shardproof.rules.ShardState;
 import shardproof.rules.Terms;
@@ -32,6 +33,7 @@ import shardproof.rules.custody.AuditReport;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Home;
+import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Proofs;
 import shardproof.rules.custody.Provable;
@@ -194,6 +196,21 @@ public record JobState(
     /** The job's present archive, with the files of this node. */
     public Home home(@Nullable String node) {
         return Home.of(job(), pins.get(Locations.topFolder(job().archivePath())), node);
+    }
+
+    /** The same without files, at the place where its rows were last found if it has no pin. */
+    public Home archive() {
+        return Home.of(job(), knownPins().get(Locations.topFolder(job().archivePath())), null);
+    }
+
+    /** Where its folders are known to lie. */
+    public PlaceRule places() {
+        return new PlaceRule(job(), knownPins());
+    }
+
+    /** See {@link MoveRule#pinsOrHomes}. An audit's copy may read any store. */
+    public Map<String, String> knownPins() {
+        return temporary ? pins : MoveRule.pinsOrHomes(job(), pins, custody);
     }
 
     /** What the gate records for the VERIFIED that stands. */

@@ -87,8 +87,9 @@ public sealed interface ManifestTask<R extends Result> extends Task<R> {
      *
      * @param read pages of scans, and lists of the chunks that could not be read
      * @param otherJob its id, since the pages of a live archive lie in its scratch
+     * @param samePaths whether {@code read} too is that job's, so that only the pages of the same paths need comparing
      */
     @JsonTypeName("cross-check")
-    record CrossCheck(List<Files> read, String otherJob, List<Page> pages, List<String> nodes)
+    record CrossCheck(List<Files> read, String otherJob, List<Page> pages, List<String> nodes, boolean samePaths)
             implements ManifestTask<ManifestResult.Contradicted> {}
 }

@@ -30,6 +30,8 @@ import shardproof.ledger.ListingCommand;
 import shardproof.ledger.TaskCommand;
 import shardproof.manifest.Page;
 import shardproof.manifest.Span;
+import shardproof.rules.StoreRule;
+import shardproof.rules.custody.Overlap;
 import shardproof.task.Chunk;
 import shardproof.task.ManifestResult;
 import shardproof.task.ScanResult;
@@ -181,11 +183,10 @@ public final class Findings {
     }
 
     private CompletableFuture<Void> passOn(JobState other, Map<Span, Finding> findings) {
-        // An audit of another place may reach it by another endpoint, where the same path is another file.
-        if (temporary
-                && !Objects.equals(
-                        session.job.archiveSettings().profile(),
-                        other.job().archiveSettings().profile())) {
+        // Two jobs may know one store by two names, but the audit of a copy is meant to read other files under the same paths.
+        var read = new StoreRule.Side(
+                Locations.topFolder(session.job.archivePath()), session.places.of(FileRole.ARCHIVE));
+        if (temporary && !Overlap.of(read, other.archive().side()).mayShareFiles()) {
             return Futures.done();
         }
         String top = Locations.topFolder(other.job().archivePath());

@@ -124,7 +124,8 @@ public final class OtherJobs {
                                                                 files -> files.chunk()
                                                                         .span()))
                                                         : differing.entries()),
-                                        nodes))
+                                        nodes,
+                                        false))
                                 .thenCompose(found -> Findings.reportContradiction(session, other, found))))
                 .thenApply(compared -> !compared.contains(false));
     }
@@ -133,7 +134,8 @@ public final class OtherJobs {
         return entries.stream().map(Catalog.Entry::page).distinct().toList();
     }
 
-    private static List<List<Task.Files>> batches(List<Task.Files> reads) {
+    /** As many as one {@link ManifestTask.CrossCheck} holds. */
+    public static List<List<Task.Files>> batches(List<Task.Files> reads) {
         List<List<Task.Files>> batches = new ArrayList<>();
         int room = 0;
         for (Task.Files files : reads) {

@@ -69,6 +69,9 @@ public final class JobPlaces {
     /** Only a verification pins. An audit may run anywhere, and in the timer's listing no client has had its say. */
     private boolean mayPin;
 
+    /** Whether the last runs were all audits, which must find a restored job's archive where its rows were last found. */
+    private boolean audits;
+
     /** The last vote, or null if one is due. */
     private @Nullable CompletableFuture<Void> vote;
 
@@ -105,7 +108,8 @@ public final class JobPlaces {
 
     /** Gives the clients of these runs their say. It fails if one of them finds a pinned folder at another place. */
     public void begin(Collection<Run> runs) {
-        PlaceRule pinned = new PlaceRule(job, state.get().pins());
+        audits = !runs.isEmpty() && runs.stream().allMatch(run -> run.audit() != null);
+        PlaceRule pinned = new PlaceRule(job, pins());
         Map<String, Map<String, Place>> asking = new LinkedHashMap<>();
         for (Run run : runs) {
             Map<String, Place> places = Maps.transformValues(run.clientPlaces(), Place::new);
@@ -233,7 +237,7 @@ public final class JobPlaces {
         Map<String, Map<String, Place>> asking = clients;
         proposals.replaceAll((_, _) -> null);
         return pinning.thenCompose(_ -> {
-            List<Folder> open = new PlaceRule(job, state.get().pins()).open();
+            List<Folder> open = new PlaceRule(job, pins()).open();
             if (open.isEmpty()) {
                 adopt(Map.of());
                 return Futures.done();
@@ -273,7 +277,7 @@ public final class JobPlaces {
     }
 
     private void adopt(Map<Folder, PlaceRule.Vote> votes) {
-        Map<String, String> places = new HashMap<>(state.get().pins());
+        Map<String, String> places = new HashMap<>(pins());
         List<PlaceDispute> found = new ArrayList<>();
         proposals.clear();
         votes.forEach((folder, vote) -> {
@@ -300,6 +304,10 @@ public final class JobPlaces {
                         .filter(Objects::nonNull)
                         .findFirst()
                         .orElse(null);
+    }
+
+    private Map<String, String> pins() {
+        return audits ? state.get().knownPins() : state.get().pins();
     }
 
     private static boolean readsOnlyTheArchive(Run run) {

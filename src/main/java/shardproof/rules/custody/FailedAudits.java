@@ -44,6 +44,20 @@ public record FailedAudits(Job job, PlaceRule places) {
         return standing;
     }
 
+    /** The first of the audits in a row, up to the failure's own, that have found just the same of its shard. */
+    public AuditReport firstAlike(List<AuditReport> reports, Failure failure) {
+        AuditReport first = failure.report();
+        for (AuditReport report : reports.subList(0, reports.indexOf(first)).reversed()) {
+            if (readOwnArchive(report) && report.shards().contains(failure.finding())) {
+                first = report;
+            } else if (readOwnArchive(report)
+                    && report.shards().stream().anyMatch(other -> other.shard() == failure.finding().shard())) {
+                break;
+            }
+        }
+        return first;
+    }
+
     /** The {@code latest} reports, after those older ones that have a standing failure. */
     public List<AuditReport> worthKeeping(List<AuditReport> reports, int latest) {
         SortedMap<Integer, Failure> standing = standing(reports);

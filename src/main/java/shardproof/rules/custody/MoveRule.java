@@ -1,8 +1,10 @@
 package shardproof.rules.custody;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableMap;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -29,6 +31,16 @@ public final class MoveRule {
                         && owed.stream().allMatch(hasLeft(job, custodies))
                 ? homes.getFirst()
                 : null;
+    }
+
+    /** Whether an audit that has read this archive has read the {@link #destination}. One from before pins may lie in any store. */
+    public static boolean isDestination(Home read, Job job, Collection<Obligation> owed, List<Custody> custodies) {
+        Home home = destination(job, owed, custodies);
+        return home != null
+                && home.path().equals(read.path())
+                && home.settings().withAt(List.of()).equals(read.settings().withAt(List.of()))
+                && (Overlap.of(home, read).isWithin()
+                        || (home.place() == null && home.settings().at().isEmpty()));
     }
 
     /** Tells the job's obligations that have left its archive in that way. */
@@ -67,6 +79,31 @@ public final class MoveRule {
                         .findFirst()
                         .map(terms ->
                                 LastCopyRule.of(other, terms.archiveSettings()).newHome(owed, archive));
+    }
+
+    /**
+     * The job's pins, and if its archive has none, the one place at which its rows were last found in that folder. A bundle brings no
+     * pins, and only a verification may take a restored job's archive to another store.
+     */
+    public static Map<String, String> pinsOrHomes(Job job, Map<String, String> pins, Custody custody) {
+        String archive = Locations.topFolder(job.archivePath());
+        if (pins.containsKey(archive)) {
+            return pins;
+        }
+        List<String> places = custody.open().stream()
+                .map(Obligation::home)
+                .filter(home -> home.folder().equals(archive))
+                .flatMap(home -> home.settings().at().isEmpty()
+                        ? Stream.ofNullable(home.place())
+                        : Stream.<String>empty())
+                .distinct()
+                .toList();
+        return places.size() != 1
+                ? pins
+                : ImmutableMap.<String, String>builder()
+                        .putAll(pins)
+                        .put(archive, places.getFirst())
+                        .buildOrThrow();
     }
 
     /** Whether no release can have moved its rows. */

@@ -2,18 +2,22 @@ package shardproof.worker.manifest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
 import shardproof.manifest.FileEntry;
 import shardproof.manifest.Node;
 import shardproof.manifest.Page;
+import shardproof.manifest.PagesByPath;
 import shardproof.task.ManifestResult;
 import shardproof.task.ManifestTask;
 import shardproof.task.Task;
@@ -27,8 +31,11 @@ import shardproof.workstore.Scratch;
  * are the same through every mount, link to a folder, or alias of a bucket.
  */
 record CrossCheck(TaskContext context, Manifests manifests) {
+    private interface Entries {
+        List<FileEntry> of(Task.Files files) throws IOException;
+    }
+
     ManifestResult.Contradicted run(ManifestTask.CrossCheck task) throws IOException {
-        long[] read = marks(task.read());
         Set<Page> pages = new LinkedHashSet<>(task.pages());
         for (String node : task.nodes()) {
             // A verdict whose manifest is lost passes no check.
@@ -37,6 +44,17 @@ record CrossCheck(TaskContext context, Manifests manifests) {
                     .ifPresent(bytes -> pages.addAll(Node.parse(bytes).pages()));
         }
         Scratch scratch = context.scratchOf(task.otherJob());
+        List<Task.Files> reads = task.read();
+        if (task.samePaths()) {
+            Set<Page> alike = Set.copyOf(Sets.intersection(Set.copyOf(Lists.transform(reads, CrossCheck::pageOf)), pages));
+            reads = reads.stream().filter(files -> !alike.contains(pageOf(files))).toList();
+            pages.removeAll(alike);
+            pages.retainAll(Set.copyOf(new PagesByPath(List.copyOf(pages))
+                    .overlapping(Lists.transform(reads, files -> files.chunk().span()))));
+        }
+        long[] read = task.samePaths()
+                ? marks(pages.isEmpty() ? List.of() : reads, files -> ScanPages.ofAnyJob(context.evidence, scratch, pageOf(files).sha256()))
+                : marks(reads, files -> manifests.part(files).source().read());
         List<Page> contradicted = new ArrayList<>();
         List<Page> lost = new ArrayList<>();
         List<String> paths = new ArrayList<>();
@@ -57,12 +75,12 @@ record CrossCheck(TaskContext context, Manifests manifests) {
     }
 
     /** A mark for each file that was read or has failed, and one for the content of each that was read. Sorted. */
-    private long[] marks(List<Task.Files> read) throws IOException {
+    private long[] marks(List<Task.Files> read, Entries source) throws IOException {
         LongStream.Builder marks = LongStream.builder();
         manifests.readAhead(
                 read,
                 files -> files.chunk().span(),
-                files -> manifests.part(files).source().read(),
+                source::of,
                 (files, entries) -> entries.stream()
                         .filter(entry -> files.page() == null || entry.sha256() != null)
                         .forEach(entry -> marks.add(fileMark(entry)).add(contentMark(entry))));
@@ -75,6 +93,10 @@ record CrossCheck(TaskContext context, Manifests manifests) {
         } catch (LostObjectException e) {
             return Optional.empty();
         }
+    }
+
+    private static Page pageOf(Task.Files scanned) {
+        return new Page(Objects.requireNonNull(scanned.page()), scanned.chunk().span());
     }
 
     private static boolean contradicts(long[] read, FileEntry recorded) {

@@ -3,14 +3,17 @@ package shardproof.control.custody.audit;
 import static java.util.Objects.requireNonNull;
 import static shardproof.control.runtime.Procedures.await;
 
+import com.google.common.collect.Sets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
@@ -41,6 +44,8 @@ import shardproof.rules.custody.AuditRule;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Lifetime;
+import shardproof.rules.custody.MoveRule;
+import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Proofs;
 import shardproof.rules.custody.WithdrawalRule;
 import shardproof.store.Place;
@@ -61,6 +66,9 @@ public final class AuditStage {
     private int rounds;
     private @Nullable Examination seen;
     private @Nullable Refusal unread;
+
+    /** The obligations of other shards than the audited ones that have moved here, and whose rows the same reads have missed. */
+    private Set<String> missedBeside = Set.of();
 
     /** Runs that are no audits are passed over. */
     public AuditStage(Session session, Iterable<Run> runs) {
@@ -101,6 +109,7 @@ public final class AuditStage {
         try {
             vanished = anyWhole ? await(new VanishedSources(kept()).find(session, sides.listing())) : Map.of();
             Examination found = look(sides, await(proofs));
+            missedBeside = missedBeside(await(proofs));
             seen = isAnyWithdrawn(found.custody()) ? null : found;
         } catch (TaskFailedException failure) {
             if (failure.trouble() instanceof Result.Refused refused && !LiveArchive.fileVanished(refused)) {
@@ -124,7 +133,7 @@ public final class AuditStage {
             // An earlier leader may have got this far.
             if (kept.audits().stream().noneMatch(report -> report.id().equals(id))) {
                 await(session.commit(
-                        new CustodyCommand.RecordAudit(kept.job().name(), report(run, note), states(), readAs(kept))));
+                        new CustodyCommand.RecordAudit(kept.job().name(), report(run, note), states(run), readAs(kept))));
             }
         }
     }
@@ -151,7 +160,7 @@ public final class AuditStage {
     private List<String> elsewhere() {
         JobState kept = kept();
         String folder = Locations.topFolder(session.job.archivePath());
-        var own = new PlaceRule(kept.job(), kept.pins());
+        PlaceRule own = kept.places();
         List<Place> read = placesRead();
         return !folder.equals(Locations.topFolder(kept.job().archivePath()))
                         || read.isEmpty()
@@ -191,7 +200,7 @@ public final class AuditStage {
                         ? List.of()
                         : placesRead().stream().map(Place::name).toList(),
                 session.job.keptUntil(),
-                !runner.temporary(),
+                !runner.temporary() || followsMove(run.shards()),
                 audit.wholeJob(),
                 findings,
                 last == null
@@ -260,9 +269,57 @@ public final class AuditStage {
                 .toList();
     }
 
-    /** An audit of a copy says nothing of the obligations' home. */
-    private Proofs states() {
-        return seen == null || session.state().temporary() ? Proofs.NONE : seen.learnt();
+    /** An audit of a copy says nothing of the obligations' home. One that has followed a move has hashed by its own copy of the job. */
+    private Proofs states(Run run) {
+        if (seen == null) {
+            return Proofs.NONE;
+        }
+        Proofs learnt = seen.learnt();
+        if (!session.state().temporary()) {
+            return learnt;
+        }
+        Set<String> audited = owedBy(run.shards()).stream().map(Obligation::id).collect(Collectors.toSet());
+        return followsMove(run.shards())
+                ? Proofs.ofStates(
+                        Sets.intersection(learnt.proved(), audited),
+                        Sets.union(Sets.intersection(learnt.unproved(), audited), missedBeside))
+                : Proofs.NONE;
+    }
+
+    /** Whether a copy of the job has read the archive to which releases have moved all rows of these shards. */
+    private boolean followsMove(List<Integer> shards) {
+        JobState kept = kept();
+        var read = new Home(
+                session.job.archivePath(),
+                session.job
+                        .archiveSettings()
+                        .withAt(placesRead().stream().map(Place::name).toList()),
+                null,
+                null);
+        return session.state().temporary()
+                && !kept.temporary()
+                && MoveRule.isDestination(read, kept.job(), owedBy(shards), session.ledger.custodies());
+    }
+
+    /** No job may have kept the former checksums of those shards' files, so only their rows can show rot that has been read. */
+    private Set<String> missedBeside(ArchiveProofs proofs) {
+        if (anyWhole || !session.state().temporary()) {
+            return Set.of();
+        }
+        Custody custody = session.state().custody();
+        List<Integer> others = custody.shards().stream()
+                .filter(shard -> !custody.open(shard).isEmpty()
+                        && audits.stream().noneMatch(run -> run.shards().contains(shard))
+                        && followsMove(List.of(shard)))
+                .toList();
+        return await(proofs.search(others)).values().stream()
+                .flatMap(found -> found.proofs().unproved().stream())
+                .collect(Collectors.toSet());
+    }
+
+    private List<Obligation> owedBy(List<Integer> shards) {
+        Custody custody = kept().custody();
+        return shards.stream().flatMap(shard -> custody.open(shard).stream()).toList();
     }
 
     private @Nullable Job readAs(JobState kept) {

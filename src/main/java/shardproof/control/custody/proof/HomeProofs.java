@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
@@ -31,11 +32,8 @@ import shardproof.ledger.JobState;
 import shardproof.manifest.Node;
 import shardproof.manifest.Page;
 import shardproof.manifest.Span;
-import shardproof.reconcile.Verdict;
-import shardproof.rules.Decision;
 import shardproof.rules.PlaceRule;
 import shardproof.rules.Placing;
-import shardproof.rules.ShardState;
 import shardproof.rules.StoreRule;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Heir;
@@ -60,6 +58,7 @@ public final class HomeProofs {
     private final ProofTask.Without without;
     private final Map<String, JobState> jobs = new HashMap<>();
     private final List<Custody> custodies;
+    private final KnownDamage damage;
 
     private final Map<String, List<Provable>> shortened;
     private final Map<String, Home> nextHomes;
@@ -81,6 +80,7 @@ public final class HomeProofs {
         this.without = without;
         session.ledger.states().forEach(state -> jobs.put(state.job().name(), state));
         custodies = session.ledger.custodies();
+        damage = new KnownDamage(List.copyOf(session.ledger.states()));
     }
 
     /**
@@ -241,11 +241,6 @@ public final class HomeProofs {
                     if (layout == null) {
                         return Futures.done();
                     }
-                    Set<String> doubted = new TreeSet<>();
-                    group.stream()
-                            .filter(obligation -> mayHaveRotted(obligation) || shortened.containsKey(obligation.id()))
-                            .flatMap(obligation -> lineage(obligation).stream())
-                            .forEach(record -> doubted.add(record.id()));
                     boolean byVersions = isTheirHome
                             && here.folders().isEmpty()
                             && here.pages().isEmpty();
@@ -261,7 +256,8 @@ public final class HomeProofs {
                             look,
                             group.stream().allMatch(owed -> owed.state() == Obligation.State.PROVED));
                     var prover = new Prover(records, OpenErasures.of(custodyOf(group.getFirst()))).allowingUnbegun();
-                    return prover.byUnchangedFiles(files, record -> byVersions && !doubted.contains(record.id()))
+                    return (byVersions ? believed(home, group) : completedFuture(Set.<String>of()))
+                            .thenCompose(ids -> prover.byUnchangedFiles(files, record -> ids.contains(record.id())))
                             .thenCompose(done ->
                                     prover.byReading(files, Prover.Picks.BOTH, new Readings(layout)::own, Map.of()))
                             .thenRun(() -> group.forEach(obligation -> Stream.ofNullable(
@@ -271,6 +267,30 @@ public final class HomeProofs {
                                     .forEach(proof -> found.put(obligation, new HomeExpiry.Held(files, proof)))));
                 })
                 .thenApply(done -> found);
+    }
+
+    /** The ids of the records whose files need no read while their versions are the same. */
+    private CompletableFuture<Set<String>> believed(Home home, List<Obligation> group) {
+        Map<Boolean, List<Obligation>> doubted = group.stream()
+                .collect(Collectors.partitioningBy(
+                        owed -> damage.mayHaveRotted(owed) || shortened.containsKey(owed.id())));
+        List<Obligation> sound = Objects.requireNonNull(doubted.get(false));
+        Set<String> barred = Objects.requireNonNull(doubted.get(true)).stream()
+                .flatMap(owed -> lineage(owed).stream())
+                .map(Provable::id)
+                .collect(Collectors.toSet());
+        List<Provable> unreviewed = sound.stream()
+                .filter(owed -> !damage.isVerifiedSinceProof(owed))
+                .flatMap(owed -> lineage(owed).stream())
+                .toList();
+        return new LaterReads(session, damage)
+                .contradicted(home, unreviewed)
+                .thenApply(nodes -> sound.stream()
+                        .flatMap(owed -> lineage(owed).stream())
+                        .filter(record -> !barred.contains(record.id())
+                                && (record.home().node() == null || !nodes.contains(record.home().node())))
+                        .map(Provable::id)
+                        .collect(Collectors.toSet()));
     }
 
     private ProofTask.Without excludedIn(String folder) {
@@ -304,24 +324,6 @@ public final class HomeProofs {
                         return null;
                     }
                 });
-    }
-
-    /** Whether some read may have found other bytes under the versions that the last proof saw. */
-    private boolean mayHaveRotted(Obligation obligation) {
-        JobState owner = jobs.get(obligation.job());
-        if (obligation.state() != Obligation.State.PROVED || owner == null) {
-            return obligation.state() != Obligation.State.PROVED;
-        }
-        if (owner.doubt() != null || obligation.shard() >= owner.shards().size()) {
-            return owner.doubts() > 0;
-        }
-        ShardState state = owner.shard(obligation.shard());
-        Decision.Basis standing = state.standing();
-        boolean verifiedSince = state.verdict() == Verdict.VERIFIED
-                && Objects.requireNonNull(standing)
-                        .archiveNode()
-                        .equals(obligation.home().node());
-        return !verifiedSince && (owner.doubts() > 0 || state.verdict() == Verdict.MISMATCH);
     }
 
     /**

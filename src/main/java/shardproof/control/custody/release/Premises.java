@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import shardproof.control.custody.proof.KnownDamage;
 import shardproof.job.Locations;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
@@ -33,6 +34,7 @@ final class Premises {
     private final List<Custody> custodies;
     private final Map<String, JobState> jobs;
     private final List<AuditReport> failedAudits;
+    private final KnownDamage damage;
 
     /**
      * The tests that are due. The sets hold the ids of obligations.
@@ -58,6 +60,7 @@ final class Premises {
 
     private Premises(List<Custody> custodies, List<JobState> states) {
         this.custodies = custodies;
+        damage = new KnownDamage(states);
         jobs = Maps.uniqueIndex(states, state -> state.job().name());
         failedAudits = states.stream()
                 .flatMap(job -> job.audits().stream())
@@ -94,7 +97,7 @@ final class Premises {
         Set<String> changed = Set.copyOf(Maps.filterEntries(
                         jobs, job -> !Objects.equals(job.getValue(), other.jobs.get(job.getKey())))
                 .keySet());
-        boolean sameFailures = failedAudits.equals(other.failedAudits);
+        boolean sameFailures = failedAudits.equals(other.failedAudits) && doubts().equals(other.doubts());
         Stream<Kept> unlike = custodies.stream().flatMap(custody -> {
             boolean same = sameFailures && other.custodies.contains(custody);
             return custody.obligations().stream()
@@ -102,6 +105,10 @@ final class Premises {
                     .map(owed -> new Kept(owed, custody, jobs.get(owed.job())));
         });
         return Multimaps.index(unlike.iterator(), kept -> kept.owed().id());
+    }
+
+    private Map<String, Long> doubts() {
+        return Maps.filterValues(Maps.transformValues(jobs, JobState::doubts), count -> count > 0);
     }
 
     private static List<?> ofCover(Kept kept) {
@@ -126,7 +133,7 @@ final class Premises {
     private List<?> ofHome(Kept kept) {
         JobState owner = kept.owner();
         int shard = kept.owed().shard();
-        List<String> failures = failuresIn(kept.owed().home().folder());
+        List<?> failures = List.of(failuresIn(kept.owed().home().folder()), damage.mayHaveRotted(kept.owed()));
         return owner == null
                 ? failures
                 : Arrays.asList(
