@@ -101,7 +101,8 @@ final class Audits {
         Job job = own ? kept.job() : copy(kept, request);
         Home read = Home.of(job, null, null);
         boolean recorded = own
-                || (!request.detached() && MoveRule.isDestination(read, kept.job(), owedBy(kept, shards), ledger.custodies()));
+                || (!request.detached()
+                        && MoveRule.isDestination(read, kept.job(), owedBy(kept, shards), ledger.custodies()));
         var audit =
                 new Run.Audit(environment.randomId(), request.shards() == null, request.first(), reread(request, kept));
         Command.Stamp stamp = environment.stamp(caller.name());

@@ -183,9 +183,10 @@ public final class Findings {
     }
 
     private CompletableFuture<Void> passOn(JobState other, Map<Span, Finding> findings) {
-        // Two jobs may know one store by two names, but the audit of a copy is meant to read other files under the same paths.
-        var read = new StoreRule.Side(
-                Locations.topFolder(session.job.archivePath()), session.places.of(FileRole.ARCHIVE));
+        // Two jobs may know one store by two names, but the audit of a copy is meant to read other files under the same
+        // paths.
+        var read =
+                new StoreRule.Side(Locations.topFolder(session.job.archivePath()), session.places.of(FileRole.ARCHIVE));
         if (temporary && !Overlap.of(read, other.archive().side()).mayShareFiles()) {
             return Futures.done();
         }

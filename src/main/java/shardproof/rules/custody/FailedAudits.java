@@ -51,7 +51,9 @@ public record FailedAudits(Job job, PlaceRule places) {
             if (readOwnArchive(report) && report.shards().contains(failure.finding())) {
                 first = report;
             } else if (readOwnArchive(report)
-                    && report.shards().stream().anyMatch(other -> other.shard() == failure.finding().shard())) {
+                    && report.shards().stream()
+                            .anyMatch(
+                                    other -> other.shard() == failure.finding().shard())) {
                 break;
             }
         }

@@ -93,9 +93,8 @@ public final class MoveRule {
         List<String> places = custody.open().stream()
                 .map(Obligation::home)
                 .filter(home -> home.folder().equals(archive))
-                .flatMap(home -> home.settings().at().isEmpty()
-                        ? Stream.ofNullable(home.place())
-                        : Stream.<String>empty())
+                .flatMap(home ->
+                        home.settings().at().isEmpty() ? Stream.ofNullable(home.place()) : Stream.<String>empty())
                 .distinct()
                 .toList();
         return places.size() != 1

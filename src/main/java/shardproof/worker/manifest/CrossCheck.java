@@ -46,14 +46,20 @@ record CrossCheck(TaskContext context, Manifests manifests) {
         Scratch scratch = context.scratchOf(task.otherJob());
         List<Task.Files> reads = task.read();
         if (task.samePaths()) {
-            Set<Page> alike = Set.copyOf(Sets.intersection(Set.copyOf(Lists.transform(reads, CrossCheck::pageOf)), pages));
-            reads = reads.stream().filter(files -> !alike.contains(pageOf(files))).toList();
+            Set<Page> alike =
+                    Set.copyOf(Sets.intersection(Set.copyOf(Lists.transform(reads, CrossCheck::pageOf)), pages));
+            reads = reads.stream()
+                    .filter(files -> !alike.contains(pageOf(files)))
+                    .toList();
             pages.removeAll(alike);
             pages.retainAll(Set.copyOf(new PagesByPath(List.copyOf(pages))
                     .overlapping(Lists.transform(reads, files -> files.chunk().span()))));
         }
         long[] read = task.samePaths()
-                ? marks(pages.isEmpty() ? List.of() : reads, files -> ScanPages.ofAnyJob(context.evidence, scratch, pageOf(files).sha256()))
+                ? marks(
+                        pages.isEmpty() ? List.of() : reads,
+                        files -> ScanPages.ofAnyJob(
+                                context.evidence, scratch, pageOf(files).sha256()))
                 : marks(reads, files -> manifests.part(files).source().read());
         List<Page> contradicted = new ArrayList<>();
         List<Page> lost = new ArrayList<>();

@@ -14,6 +14,8 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.JobStatus;
 import shardproof.api.Reply;
 import shardproof.api.Request;
@@ -21,6 +23,7 @@ import shardproof.certificate.BadEvidenceException;
 import shardproof.certificate.Certificate;
 import shardproof.common.BadInputException;
 import shardproof.common.Code;
+import shardproof.control.Auditor;
 import shardproof.control.OnNodes;
 import shardproof.control.OnSite;
 import shardproof.control.Row;
@@ -120,18 +123,20 @@ class PinnedPlacesTest extends OnSite {
         assertThat(verdicts(status)).containsExactly(VERIFIED, Verdict.MISMATCH, VERIFIED);
     }
 
-    @Test
-    void anAuditPinsNothing() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anAuditPinsNothing(boolean elsewhere) throws Exception {
         moveTo(FIRST);
         site.verifyAndRelease();
         byte[] export = site.call(new Request.Export("notes")).bytes();
-        moveTo(SECOND);
+        moveTo(elsewhere ? SECOND : FIRST);
         site.delete("state");
         site.call(new Request.Import(export));
 
-        Reply.Auditing audit = site.call(new Request.Audit(site.job(), null, null, false));
+        assertThat(verdicts(new Auditor(site).audit(null))).containsOnly(VERIFIED);
 
-        assertThat(verdicts(site.finish(Objects.requireNonNull(audit.run())))).containsOnly(VERIFIED);
+        // The restored job's archive is where its rows were last found.
+        assertThat(site.status().auditedAt() == null).isEqualTo(elsewhere);
         site.close();
         assertThat(pins()).isEmpty();
     }

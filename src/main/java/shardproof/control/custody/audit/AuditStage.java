@@ -132,8 +132,8 @@ public final class AuditStage {
             String id = requireNonNull(run.audit()).id();
             // An earlier leader may have got this far.
             if (kept.audits().stream().noneMatch(report -> report.id().equals(id))) {
-                await(session.commit(
-                        new CustodyCommand.RecordAudit(kept.job().name(), report(run, note), states(run), readAs(kept))));
+                await(session.commit(new CustodyCommand.RecordAudit(
+                        kept.job().name(), report(run, note), states(run), readAs(kept))));
             }
         }
     }

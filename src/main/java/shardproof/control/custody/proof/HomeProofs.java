@@ -288,7 +288,8 @@ public final class HomeProofs {
                 .thenApply(nodes -> sound.stream()
                         .flatMap(owed -> lineage(owed).stream())
                         .filter(record -> !barred.contains(record.id())
-                                && (record.home().node() == null || !nodes.contains(record.home().node())))
+                                && (record.home().node() == null
+                                        || !nodes.contains(record.home().node())))
                         .map(Provable::id)
                         .collect(Collectors.toSet()));
     }

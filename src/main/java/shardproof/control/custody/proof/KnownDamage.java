@@ -63,7 +63,9 @@ public final class KnownDamage {
     /** Whether a verdict stands on the files of the obligation's last proof. Any other content that a job reads there ends that. */
     boolean isVerifiedSinceProof(Obligation owed) {
         JobState owner = byName.get(owed.job());
-        if (owner == null || owner.doubt() != null || owed.shard() >= owner.shards().size()) {
+        if (owner == null
+                || owner.doubt() != null
+                || owed.shard() >= owner.shards().size()) {
             return false;
         }
         ShardState state = owner.shard(owed.shard());
@@ -83,7 +85,8 @@ public final class KnownDamage {
         Optional<Instant> looked = lists
                 ? Optional.ofNullable(owner.comparedAt()).map(Instant::parse)
                 : owner.audits().stream()
-                        .filter(report -> report.own() && Overlap.of(home, archiveOf(report, owner)).mayShareFiles())
+                        .filter(report -> report.own()
+                                && Overlap.of(home, archiveOf(report, owner)).mayShareFiles())
                         .filter(report -> report.shards().stream()
                                 .anyMatch(found -> found.shard() == owed.shard() && found.owedRows() != null))
                         .map(report -> Instant.parse(report.startedAt()))
@@ -130,7 +133,8 @@ public final class KnownDamage {
         return audits.standing(job.audits()).values().stream()
                 .filter(failure -> showsDamage(failure.finding())
                         && Overlap.of(home, archiveOf(failure.report(), job)).mayShareFiles())
-                .map(failure -> Instant.parse(audits.firstAlike(job.audits(), failure).at()))
+                .map(failure ->
+                        Instant.parse(audits.firstAlike(job.audits(), failure).at()))
                 .max(Instant::compareTo)
                 .map(since -> new Sighting(job, since, false))
                 .stream();
@@ -153,7 +157,8 @@ public final class KnownDamage {
 
     /** A report does not say what its audit has skipped. */
     private static Home archiveOf(AuditReport report, JobState job) {
-        return report.archivePath().equals(job.job().archivePath()) && report.archiveAt().isEmpty()
+        return report.archivePath().equals(job.job().archivePath())
+                        && report.archiveAt().isEmpty()
                 ? job.archive()
                 : new Home(report.archivePath(), SideSettings.NONE.withAt(report.archiveAt()), null, null);
     }

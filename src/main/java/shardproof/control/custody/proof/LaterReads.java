@@ -1,6 +1,5 @@
 package shardproof.control.custody.proof;
 
-
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -38,8 +37,10 @@ record LaterReads(Session session, KnownDamage damage) {
 
     private CompletableFuture<Boolean> contradicts(JobState reader, List<String> nodes) {
         return session.offLoop(() -> Catalog.of(session.ledger, reader).filter(Catalog.Entry::whole).entries().stream()
-                        .map(each -> new Task.Files(each.scan().chunk(), each.scan().page(), null))
-                        .sorted(Comparator.comparing(files -> files.chunk().span().first()))
+                        .map(each ->
+                                new Task.Files(each.scan().chunk(), each.scan().page(), null))
+                        .sorted(Comparator.comparing(
+                                files -> files.chunk().span().first()))
                         .toList())
                 .thenCompose(reads -> Futures.each(
                         OtherJobs.batches(reads),
