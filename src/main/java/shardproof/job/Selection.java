@@ -102,6 +102,11 @@ public record Selection(
                 set.stream().sorted(Comparator.comparing(Value::column)).toList());
     }
 
+    /** A row with another value in one of these columns is another row, or lies beyond what is compared. */
+    public static List<String> unredactable(List<String> key, Job.@Nullable Range range) {
+        return Stream.concat(key.stream(), Stream.ofNullable(range).map(Job.Range::column)).toList();
+    }
+
     /** Throws a {@link BadInputException} unless it fits the job. */
     public void check(Job job) {
         JobRules.require(!columns.isEmpty() || before != null, "say which rows to erase, with --match or --before");
@@ -125,8 +130,7 @@ public record Selection(
         }
         for (String column : redacted()) {
             JobRules.require(
-                    !job.key().contains(column)
-                            && (job.range() == null || !job.range().column().equals(column)),
+                    !unredactable(job.key(), job.range()).contains(column),
                     "--set cannot change '%s', since it is part of the key or the range",
                     column);
         }

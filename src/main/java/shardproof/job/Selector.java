@@ -103,11 +103,12 @@ public record Selector(
 
     /**
      * The columns by which a list knows the selected rows of a job again: its key, and those that have selected them and stay as they are.
-     * So a list never picks a row that this selector would not, even where a key repeats outside the job's range.
+     * A key is unique only within a range, so the list reads the columns of the {@code ranges} too.
      *
+     * @param ranges the job's names for those
      * @return a selector without values of rows, whose selection begins with the job's key
      */
-    public Selector identifying(Job job) {
+    public Selector identifying(Job job, List<String> ranges) {
         Selector own = in(job);
         List<Column> read = new ArrayList<>(own.columns);
         SideSettings side = own.settings;
@@ -115,7 +116,8 @@ public record Selector(
         // Where keys repeat, only all its values tell a listed row from a later one.
         Stream<String> others = job.keysRepeat() ? Column.names(job.columns()).stream() : Stream.empty();
         List<String> mayLack = new ArrayList<>(own.optional);
-        for (String key : Stream.concat(job.key().stream(), others).distinct().toList()) {
+        List<String> identifiers = Stream.concat(job.key().stream(), others).toList();
+        for (String key : Stream.concat(identifiers.stream(), ranges.stream()).distinct().toList()) {
             Column column = job.columns().get(Column.names(job.columns()).indexOf(key));
             String name = Column.names(own.columns).stream()
                     .filter(each -> own.isReadAs(each, job.archiveSettings(), column))
@@ -128,7 +130,7 @@ public record Selector(
                     mayLack.add(name);
                 }
             }
-            if (job.key().contains(key) || !selection.redacted().contains(name)) {
+            if (job.key().contains(key) || (identifiers.contains(key) && !selection.redacted().contains(name))) {
                 identity.add(name);
             }
         }
@@ -148,6 +150,33 @@ public record Selector(
                 Maps.filterValues(folders, folder -> !Locations.overlap(folder, topFolderOf(job))),
                 Maps.filterKeys(beside, job.name()::equals),
                 byRange);
+    }
+
+    /** Those columns of a list's shape that {@link #identifying} has added only for a range. */
+    public List<String> bounds() {
+        return Column.names(columns).stream().filter(name -> !selection.named().contains(name)).toList();
+    }
+
+    /** Whether a job compares one of its columns. */
+    public boolean isComparedBy(Job job, String own) {
+        return withFieldsOf(job).counterpart(column(own), job).isPresent();
+    }
+
+    /** Whether a job's files are known to have each column that the selection names, or need not have it. */
+    public boolean isStoredFor(Job job) {
+        Selector local = withFieldsOf(job);
+        return selection.named().stream()
+                .allMatch(own -> isComparedBy(job, own)
+                        || optional.contains(own)
+                        || !Collections.disjoint(
+                                local.settings.namesInFiles(own), job.archiveSettings().uncompared()));
+    }
+
+    /** The first of another job's columns that this redaction sets. */
+    public Optional<String> redactedAmong(List<String> theirs, SideSettings others) {
+        return theirs.stream()
+                .filter(other -> selection.redacted().stream().anyMatch(own -> isSame(own, others, other)))
+                .findFirst();
     }
 
     /** The {@link #sharing} of a job's list. Where files have no header, the other jobs need it to find the list's fields by their places. */

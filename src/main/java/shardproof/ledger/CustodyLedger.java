@@ -1,5 +1,7 @@
 package shardproof.ledger;
 
+import shardproof.rules.custody.Home;
+import shardproof.rules.custody.ClosedLists;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableSortedSet;
@@ -183,7 +185,7 @@ final class CustodyLedger {
         }
         switch (any) {
             case CustodyCommand.Owe command -> {
-                return command.stamp().isOnlyBy(revoked) ? Outcome.UNMET : owe(jobs.get(command.job()), command);
+                return command.stamp().isOnlyBy(revoked) ? Outcome.UNMET : owe(jobs.get(command.job()), command, version);
             }
             case ErasureCommand command -> {
                 return erase(command, version);
@@ -206,7 +208,7 @@ final class CustodyLedger {
         return Outcome.APPLIED;
     }
 
-    private Outcome owe(JobLedger job, CustodyCommand.Owe command) {
+    private Outcome owe(JobLedger job, CustodyCommand.Owe command, int version) {
         if (!command.fence().equals(fence)) {
             return Outcome.UNMET;
         }
@@ -215,7 +217,7 @@ final class CustodyLedger {
         if (!recorded.isEmpty()) {
             jobs.lasting().forEach(each -> each.custody.prove(command.moved()));
             left = left.after(command.moved());
-            spreadErasures();
+            spreadErasures(version);
             voidListed(command.voids(), "the job " + command.job() + " has let a source go", command.stamp());
             jobs.all().stream()
                     .filter(other -> command.cautions().contains(other.id()))
@@ -319,8 +321,7 @@ final class CustodyLedger {
                 .forEach(jobs.unswept::remove);
         jobs.lasting().forEach(job -> job.custody.subtract(command));
         left = left.after(Proofs.ofHeirs(command.remainders()));
-        command.relisted()
-                .forEach(lists -> change(command.jobs().getFirst(), custody -> custody.replacingLists(lists)));
+        command.relisted().forEach(lists -> relist(command.jobs().getFirst(), lists, version));
         Stream.ofNullable(command.unlisted())
                 .forEach(rows -> change(command.jobs().getFirst(), custody -> custody.withUnlisted(rows)));
         Erasure opened = command.opened();
@@ -328,12 +329,22 @@ final class CustodyLedger {
             changeAll(custody -> custody.replacingErasures(
                     each -> command.again().contains(each.id()) ? each.withTwins(Set.of(opened.id())) : each));
         }
-        spreadErasures();
+        spreadErasures(version);
         return Outcome.APPLIED;
     }
 
+    /** A job that has no copy of a list accepts its rows in those of the jobs that have one. */
+    private void relist(String accepting, ClosedLists.Replacement lists, int version) {
+        JobLedger job = jobs.find(accepting);
+        if (version < Entry.LINKED || (job != null && job.owed().closedLists().all().containsAll(lists.before()))) {
+            change(accepting, custody -> custody.replacingLists(lists));
+        } else {
+            changeAll(custody -> custody.replacingLists(lists));
+        }
+    }
+
     /** Whoever has a remainder keeps the erasures on which it rests, so that it ends with them, and a bundle has both. */
-    private void spreadErasures() {
+    private void spreadErasures(int version) {
         for (Custody keeper : custodies().toList()) {
             for (Erasure erasure : keeper.erasures()) {
                 Act act = keeper.acts().stream()
@@ -351,10 +362,10 @@ final class CustodyLedger {
         var lists = new InheritedLists(custodies().toList(), Map.of());
         jobs.lasting().filter(job -> !job.owed().erasures().isEmpty()).forEach(job -> {
             Custody before = job.owed();
-            job.custody.owed = before.replacingErasures(copy -> lists.extended(
-                    copy,
-                    job.job().name(),
-                    before.open().stream().map(owed -> owed.home().folder())));
+            List<Home> homes = before.open().stream().map(owed -> owed.home().withNode(null)).distinct().toList();
+            job.custody.owed = before.replacingErasures(copy -> version >= Entry.LINKED
+                    ? lists.extendedIn(copy, job.job().name(), homes)
+                    : lists.extended(copy, job.job().name(), homes.stream().map(Home::folder)));
         });
     }
 

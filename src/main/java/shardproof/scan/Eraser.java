@@ -1,5 +1,9 @@
 package shardproof.scan;
 
+import shardproof.row.Encoder;
+import shardproof.job.RangeBounds;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -38,7 +42,9 @@ import shardproof.row.ColumnVector;
 public final class Eraser implements AutoCloseable {
     private final List<Column> columns;
     private final int hashedColumns;
+    private final List<Rule> rules;
     private final List<RowSelector> selectors = new ArrayList<>();
+    private final Set<Integer> takingResults = new TreeSet<>();
     private final Set<String> optional;
     private final RowReader reader;
     private SideSettings side;
@@ -46,12 +52,28 @@ public final class Eraser implements AutoCloseable {
     /**
      * What the erasures make of a row.
      *
-     * @param changing those of the {@code selecting} ones that have not been carried out on it
+     * @param changing those of the {@code selecting} ones that have not been carried out on it, and as whose result it counts
+     * @param unfinished the same with those whose listed values it has beside a third one
      */
-    public record Fate(Set<Integer> selecting, Set<Integer> changing) {}
+    public record Fate(Set<Integer> selecting, Set<Integer> changing, Set<Integer> unfinished) {}
 
-    /** With a list, the selector only names the columns from which its entries were hashed. */
-    public record Rule(Selector selector, @Nullable RowList list) {}
+    /**
+     * With a list, the selector only names the columns from which its entries were hashed.
+     *
+     * @param closed whether it looks for rows that are back, and so frees none
+     * @param rank greater for a later erasure, and equal where the order is not known
+     */
+    public record Rule(Selector selector, @Nullable RowList list, boolean closed, int rank) {
+        public Rule(Selector selector, @Nullable RowList list) {
+            this(selector, list, false, 0);
+        }
+
+        private Set<String> columns() {
+            return Sets.union(
+                    ImmutableSet.copyOf(selector.selection().named()),
+                    ImmutableSet.copyOf(list == null ? List.of() : list.form().bounds()));
+        }
+    }
 
     /** A row that is about to be listed, with its tenant's encoding and {@link RowList#markOf mark}. */
     public record Listed(List<RowList.Entry> entries, ByteBuffer tenant, int mark, boolean changes) {}
@@ -63,18 +85,19 @@ public final class Eraser implements AutoCloseable {
      * @param layout the job that gives the files their roles. Its columns may lie in the paths.
      */
     public Eraser(List<Rule> given, List<Column> hashed, ReadOptions options, Job layout) {
-        List<Selector> all =
-                given.stream().map(each -> each.selector.in(layout)).toList();
+        rules = given.stream()
+                .map(each -> new Rule(each.selector.in(layout), each.list, each.closed, each.rank))
+                .toList();
         columns = new ArrayList<>(hashed);
         hashedColumns = hashed.size();
         side = options.side().forColumns(Column.names(hashed));
         optional = new HashSet<>(options.optional());
-        List<Map<String, Integer>> indexes = all.stream()
-                .<Map<String, Integer>>map(
-                        each -> Maps.toMap(each.selection().named(), name -> bind(each, name, layout)))
+        List<Map<String, Integer>> indexes = rules.stream()
+                .<Map<String, Integer>>map(each -> Maps.toMap(each.columns(), name -> bind(each.selector, name, layout)))
                 .toList();
-        for (int index = 0; index < all.size(); index++) {
-            selectors.add(new RowSelector(all.get(index), given.get(index).list, indexes.get(index), columns, side));
+        for (int index = 0; index < rules.size(); index++) {
+            Rule rule = rules.get(index);
+            selectors.add(new RowSelector(rule.selector, rule.list, indexes.get(index), columns, side));
         }
         reader = new AnyReader(columns);
     }
@@ -102,23 +125,56 @@ public final class Eraser implements AutoCloseable {
                 fate -> fate.selecting.stream().anyMatch(index -> index >= first));
         source.read(reader, widened(options), RowReader.RowGroups.ALL, choice, batch -> {
             for (int row = 0; row < batch.size(); row++) {
-                fates.add(requireNonNull(fateOf(batch, row)));
-            }
+                fates.add(requireNonNull(fateOf(batch, row))); }
+            noteResults(batch, first);
         });
         return fates;
+    }
+
+    /** The lists that would take a counted row once a selection has redacted it. */
+    public Set<Integer> takingResults() {
+        return takingResults;
+    }
+
+    /** Whether a selector redacts one of these columns, given by their places. */
+    public boolean redactsAny(int selector, Set<Integer> some) {
+        return !Collections.disjoint(selectors.get(selector).redactions().keySet(), some);
     }
 
     public boolean deletes(int selector) {
         return selectors.get(selector).redactions().isEmpty();
     }
 
-    /** Hands over the rows that the selector {@code by} selects, as the list of the selector {@code into} hashes them. */
-    public void list(RowSource source, ReadOptions options, int by, int into, Consumer<Listed> sink) throws FileFault {
-        var choice = new Choice(null, List.of(selectors.get(by)), fate -> fate.selecting.contains(by));
-        source.read(reader, widened(options), RowReader.RowGroups.ALL, choice, batch -> {
-            for (int row = 0; row < batch.size(); row++) {
-                sink.accept(
-                        selectors.get(into).listed(batch, row, selectors.get(by).changes(batch, row)));
+    /** Hands over the rows that the second selector selects, as the list of the first hashes them. */
+    public void listSelected(RowSource source, ReadOptions options, Consumer<Listed> sink) throws FileFault {
+        ListedRows list = selectors.getFirst().list();
+        forEach(source, options, 1, (batch, row) -> sink.accept(list.listed(
+                batch, row, list.entriesOf(batch, row), selectors.get(1).changes(batch, row))));
+    }
+
+    /** Hands over the rows that the first selector's list knows although the second does not select them, with what tells them apart. */
+    public void listUnselected(RowSource source, ReadOptions options, Consumer<Listed> sink) throws FileFault {
+        ListedRows list = selectors.getFirst().list();
+        forEach(source, options, 0, (batch, row) -> {
+            List<RowList.Entry> entries = list.differencesOf(batch, row);
+            if (!entries.isEmpty() && !selectors.get(1).selects(batch, row)) {
+                sink.accept(list.listed(batch, row, entries, true));
+            }
+        });
+    }
+
+    /** Hands over the first selector's rows within a range, with the entries that take them off its list. */
+    public void listReturned(RowSource source, ReadOptions options, @Nullable RangeBounds range, Consumer<Listed> sink)
+            throws FileFault {
+        ListedRows list = selectors.getFirst().list();
+        var encoder = new Encoder();
+        forEach(source, options, 0, (batch, row) -> {
+            if (range == null
+                    || range.contains(
+                            RowSelector.encode(encoder, batch, row, range.column())
+                                    .array(),
+                            0)) {
+                sink.accept(list.listed(batch, row, list.acceptanceOf(batch, row), true));
             }
         });
     }
@@ -135,12 +191,44 @@ public final class Eraser implements AutoCloseable {
                         widened(options),
                         groups,
                         new Choice(choice, needed, fate::equals),
-                        batch -> sink.accept(new Redacted(batch, redactions)));
+                        batch -> sink.accept(new Redacted(batch, redactions, new HashMap<>())));
     }
 
     @Override
     public void close() {
         reader.close();
+    }
+
+    private interface RowStep {
+        void take(RowReader.Batch batch, int row) throws FileFault;
+    }
+
+    private void forEach(RowSource source, ReadOptions options, int selector, RowStep step) throws FileFault {
+        var choice = new Choice(null, List.of(selectors.get(selector)), fate -> fate.selecting.contains(selector));
+        source.read(reader, widened(options), RowReader.RowGroups.ALL, choice, batch -> {
+            for (int row = 0; row < batch.size(); row++) {
+                step.take(batch, row);
+            }
+        });
+    }
+
+    /** Holds what the selections from {@code first} on will make of some rows against the lists before them. */
+    private void noteResults(RowReader.Batch batch, int first) throws FileFault {
+        for (int added = first; first > 0 && added < rules.size(); added++) {
+            RowSelector redaction = selectors.get(added);
+            if (rules.get(added).list != null || deletes(added)) {
+                continue;
+            }
+            var results = new Redacted(batch, redaction.redactions(), new HashMap<>());
+            for (int row = 0; row < batch.size(); row++) {
+                for (int open = redaction.selects(batch, row) ? 0 : first; open < first; open++) {
+                    if (selectors.get(open).selects(results, row)
+                            && selectors.get(open).changes(results, row)) {
+                        takingResults.add(open);
+                    }
+                }
+            }
+        }
     }
 
     /** Finds a selector's column among those that are read, or adds it. */
@@ -173,15 +261,38 @@ public final class Eraser implements AutoCloseable {
     private @Nullable Fate fateOf(RowReader.Batch batch, int row) throws FileFault {
         Fate fate = null;
         for (int index = 0; index < selectors.size(); index++) {
-            if (selectors.get(index).selects(batch, row)) {
-                fate = fate != null ? fate : new Fate(new TreeSet<>(), new TreeSet<>());
+            RowSelector selector = selectors.get(index);
+            boolean closed = rules.get(index).closed;
+            if (closed ? isBack(index, batch, row) : selector.selects(batch, row)) {
+                fate = fate != null ? fate : new Fate(new TreeSet<>(), new TreeSet<>(), new TreeSet<>());
                 fate.selecting.add(index);
-                if (selectors.get(index).changes(batch, row)) {
+                if (closed || selector.changes(batch, row)) {
                     fate.changing.add(index);
+                }
+                if (fate.changing.contains(index) || selector.holdsUp(batch, row)) {
+                    fate.unfinished.add(index);
                 }
             }
         }
         return fate;
+    }
+
+    private boolean isBack(int closed, RowReader.Batch batch, int row) throws FileFault {
+        ListedRows list = selectors.get(closed).list();
+        return list.knows(batch, row) && list.remains(batch, row, column -> isWrittenSince(closed, batch, row, column));
+    }
+
+    private boolean isWrittenSince(int closed, RowReader.Batch batch, int row, int column) throws FileFault {
+        for (int index = 0; index < rules.size(); index++) {
+            RowSelector later = selectors.get(index);
+            if (rules.get(index).rank >= rules.get(closed).rank
+                    && rules.get(index).list != null
+                    && later.isRedacted(batch, row, column)
+                    && later.selects(batch, row)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Narrows a scanner's choice, or all rows, to those of some fates. */
@@ -230,7 +341,7 @@ public final class Eraser implements AutoCloseable {
     }
 
     /** A batch in which some columns hold one value. */
-    private record Redacted(RowReader.Batch stored, Map<Integer, byte[]> redactions) implements RowReader.Batch {
+    private record Redacted(RowReader.Batch stored, Map<Integer, byte[]> redactions, Map<Integer, ColumnVector> made) implements RowReader.Batch {
         @Override
         public int size() {
             return stored.size();
@@ -245,11 +356,11 @@ public final class Eraser implements AutoCloseable {
         public ColumnVector column(int index) throws FileFault {
             ColumnVector values = stored.column(index);
             byte[] constant = redactions.get(index);
-            if (constant != null) {
-                values = new ColumnVector(values.type(), RowReader.BATCH_ROWS);
-                values.repeat(constant, size());
-            }
-            return values;
+            return constant == null ? values : made.computeIfAbsent(index, _ -> {
+                var repeated = new ColumnVector(values.type(), RowReader.BATCH_ROWS);
+                repeated.repeat(constant, size());
+                return repeated;
+            });
         }
 
         @Override

@@ -33,12 +33,8 @@ final class RowSelector {
     private final int[] matched;
 
     /** If there is one, it picks the rows in place of {@link #lines}. */
-    private final @Nullable RowList list;
+    private final @Nullable ListedRows list;
 
-    private final int tenant;
-
-    /** A list knows the former value of each of these columns by itself, since they may be redacted one after the other. */
-    private final int[] redacted;
     /** The encodings of each line's values, one after the other. */
     private final Set<ByteBuffer> lines = new HashSet<>();
     /** By column, the values that the lines give it. */
@@ -57,11 +53,9 @@ final class RowSelector {
             Map<String, Integer> indexes,
             List<Column> columns,
             SideSettings side) {
-        this.list = list;
         Selection selection = selector.selection();
         matched = selection.columns().stream().mapToInt(indexes::get).toArray();
-        tenant = list == null ? -1 : requireNonNull(indexes.get(list.tenantColumn()));
-        redacted = selection.redacted().stream().mapToInt(indexes::get).toArray();
+        this.list = list == null ? null : new ListedRows(list, selection, indexes, redactions);
         for (List<String> line : selection.lines()) {
             encoder.clear();
             for (int field = 0; field < matched.length; field++) {
@@ -98,13 +92,16 @@ final class RowSelector {
         return redactions;
     }
 
-    boolean selectsBy(int column) {
-        return Ints.contains(matched, column) || (before != null && before.column() == column);
+    ListedRows list() {
+        return requireNonNull(list);
+    }
+
+    boolean selectsBy(int column) { return list != null ? list.selectsBy(column) : Ints.contains(matched, column) || (before != null && before.column() == column);
     }
 
     /** Whether a row with this value in a column can be selected. */
     boolean admits(int column, byte[] value) {
-        return list == null ? admits(column, value, value) : column != tenant || list.mayHave(ByteBuffer.wrap(value));
+        return list == null ? admits(column, value, value) : list.admits(column, value);
     }
 
     /** Whether a row can be selected whose value in this column lies between two encoded values, both included. */
@@ -123,7 +120,7 @@ final class RowSelector {
 
     boolean selects(RowReader.Batch batch, int row) throws FileFault {
         if (list != null) {
-            return list.mayHave(encode(batch, row, tenant)) && list.has(list.entryOf(encode(batch, row, matched)));
+            return list.knows(batch, row) && list.isInItsRange(batch, row);
         }
         if (before != null
                 && !before.contains(encode(batch, row, before.column()).array(), 0)) {
@@ -132,10 +129,10 @@ final class RowSelector {
         return matched.length == 0 || lines.contains(encode(batch, row, matched));
     }
 
-    /** Whether a selected row is not yet as the erasure leaves it. */
+    /** Whether a selected row counts as the erasure will leave it, and is not yet so. */
     boolean changes(RowReader.Batch batch, int row) throws FileFault {
         if (list != null) {
-            return redactions.isEmpty() || hasFormerValues(list, batch, row);
+            return list.isAsListed(batch, row);
         }
         for (int column : redactions.keySet()) {
             if (!isRedacted(batch, row, column)) {
@@ -145,47 +142,28 @@ final class RowSelector {
         return redactions.isEmpty();
     }
 
-    /** What its list has to hold of a row. */
-    Eraser.Listed listed(RowReader.Batch batch, int row, boolean changes) throws FileFault {
-        RowList own = requireNonNull(list);
-        List<RowList.Entry> entries = new ArrayList<>(List.of(own.entryOf(encode(batch, row, matched))));
-        for (int place = 0; changes && place < redacted.length; place++) {
-            if (!isRedacted(batch, row, redacted[place])) {
-                entries.add(entryOfValue(own, batch, row, place));
-            }
-        }
-        int mark = own.markOf(encode(batch, row, tenant));
-        return new Eraser.Listed(entries, ByteBuffer.wrap(encoder.toByteArray()), mark, changes);
+    /** Whether a selected row that it does not {@link #changes change} keeps the erasure open all the same. */
+    boolean holdsUp(RowReader.Batch batch, int row) throws FileFault {
+        return list != null && list.remains(batch, row, _ -> false);
     }
 
-    /** Whether some redacted columns still have their listed values, and all others the new ones. A third value is damage. */
-    private boolean hasFormerValues(RowList own, RowReader.Batch batch, int row) throws FileFault {
-        boolean any = false;
-        for (int place = 0; place < redacted.length; place++) {
-            if (!isRedacted(batch, row, redacted[place])) {
-                if (!own.has(entryOfValue(own, batch, row, place))) {
-                    return false;
-                }
-                any = true;
-            }
-        }
-        return any;
+    /** Whether the row has the value that this redaction gives the column. */
+    boolean isRedacted(RowReader.Batch batch, int row, int column) throws FileFault {
+        byte[] value = redactions.get(column);
+        return value != null && encode(batch, row, column).equals(ByteBuffer.wrap(value));
     }
 
-    private boolean isRedacted(RowReader.Batch batch, int row, int column) throws FileFault {
-        return encode(batch, row, column).equals(ByteBuffer.wrap(requireNonNull(redactions.get(column))));
-    }
-
-    private RowList.Entry entryOfValue(RowList own, RowReader.Batch batch, int row, int place) throws FileFault {
-        return own.entryOf(encode(batch, row, Ints.concat(matched, new int[] {redacted[place]})), place);
-    }
-
-    private ByteBuffer encode(RowReader.Batch batch, int row, int... columns) throws FileFault {
+    /** The result lasts until the encoder's next use. */
+    static ByteBuffer encode(Encoder encoder, RowReader.Batch batch, int row, int... columns) throws FileFault {
         encoder.clear();
         for (int column : columns) {
             batch.column(column).encode(row, encoder);
         }
         return ByteBuffer.wrap(encoder.array(), 0, encoder.size());
+    }
+
+    private ByteBuffer encode(RowReader.Batch batch, int row, int... columns) throws FileFault {
+        return encode(encoder, batch, row, columns);
     }
 
     /** That of a file's statistics, for the types that {@link RowReader.RowChoice#admits} is asked about. */

@@ -30,9 +30,9 @@ public sealed interface ErasureTask<R extends Result> extends ProofTask<R> {
     @JsonTypeName("merge-tenants")
     record MergeTenants(List<Ref> parts) implements ErasureTask<TenantSums> {}
 
-    /** Stores the entries of the rows that a selection picks, hashed with {@code key}. */
+    /** Stores the entries of the rows that a selection picks, hashed with {@code key}. The {@code ranges} are columns of the job. */
     @JsonTypeName("list-selected")
-    record ListSelected(List<Stored> scans, ProofTask.Reading reading, StoredSelector selection, String key)
+    record ListSelected(List<Stored> scans, ProofTask.Reading reading, StoredSelector selection, String key, List<String> ranges)
             implements ErasureTask<ListedPieces> {
         @Override
         public String toString() {
@@ -41,7 +41,7 @@ public sealed interface ErasureTask<R extends Result> extends ProofTask<R> {
     }
 
     /**
-     * Stores the entries of a list whose rows are in the archive, as accepted ones.
+     * Stores the entries of a list whose rows are in the archive and in the job's range, as accepted ones.
      *
      * @param tenants as text, those whose rows are accepted, besides all rows of the {@code shards}
      */
@@ -52,6 +52,11 @@ public sealed interface ErasureTask<R extends Result> extends ProofTask<R> {
             StoredSelector list,
             List<Integer> shards,
             List<String> tenants)
+            implements ErasureTask<ListedPieces> {}
+
+    /** Stores, as accepted ones, entries of the rows that a new list would take although its selection has not picked them. */
+    @JsonTypeName("list-unselected")
+    record ListUnselected(List<Stored> scans, ProofTask.Reading reading, StoredSelector list, StoredSelector selection)
             implements ErasureTask<ListedPieces> {}
 
     /** Stores and names one {@link ListIndex} with the sections of some others, and with further pieces. */
@@ -93,7 +98,8 @@ public sealed interface ErasureTask<R extends Result> extends ProofTask<R> {
      *
      * @param base a tally in the evidence
      * @param summaries those of an archive, whose tenants count in the place of a base
-     * @param plus like {@code minus}, the parts of some {@link TenantSums}
+     * @param plus the parts of some {@link TenantSums}
+     * @param minus those of {@link SelectedSums#tenants}
      */
     record Addends(
             int shard, String hashKey, @Nullable String base, List<Ref> summaries, List<Ref> plus, List<Ref> minus) {

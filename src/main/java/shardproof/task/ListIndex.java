@@ -1,5 +1,7 @@
 package shardproof.task;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Objects;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.ImmutableSortedSet;
 import java.util.ArrayList;
@@ -21,12 +23,19 @@ public record ListIndex(List<Section> sections) {
      * @param key those of the identifying columns that are a job's key
      * @param tenant the one that is its shard column
      * @param placing see {@link ErasedList#placingOf}
-     * @param accepted entries that count no more, since their rows came back and were accepted
+     * @param accepted entries that count no more, since their rows came back and were accepted, or were never selected
+     * @param bounds the shape's columns by which jobs have their ranges, unless they identify a row anyway; absent before format 13
+     * @param wholeRows whether the keys of the listing job may repeat; absent before format 13
      */
     public record Section(
-            Selector shape, List<String> key, String tenant, String placing, List<Piece> pieces, List<Piece> accepted) {
+            Selector shape, List<String> key, String tenant, String placing, List<Piece> pieces, List<Piece> accepted,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> bounds,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean wholeRows) {
+        public Section {
+            bounds = List.copyOf(Objects.requireNonNullElse(bounds, List.of()));
+        }
         public Section with(List<Piece> otherPieces, List<Piece> otherAccepted) {
-            return new Section(shape, key, tenant, placing, otherPieces, otherAccepted);
+            return new Section(shape, key, tenant, placing, otherPieces, otherAccepted, bounds, wholeRows);
         }
 
         public Section withoutPieces() {
@@ -35,7 +44,7 @@ public record ListIndex(List<Section> sections) {
     }
 
     /**
-     * An object in the evidence with sorted entries of {@link #ENTRY_BYTES} each. A row has one, and one more for each value that is to be redacted.
+     * An object in the evidence with sorted entries of {@link #ENTRY_BYTES} each. A row has one, and one more for each range and each value that is to be redacted.
      *
      * @param rows by shard, how many rows are to change
      * @param tenants short keyed hashes of the rows' tenants; null if they are many

@@ -23,7 +23,7 @@ import shardproof.reconcile.Digest;
  * @param lost the erasures whose lists the work store has lost, and which therefore select nothing
  * @param met those of the pick's own erasures that have a row which an added one selects
  * @param exceeded those of them that lack such a row
- * @param tenants {@link Change#taken} by tenant
+ * @param tenants {@link Change#taken} by tenant. It tells who was selected, so it is sealed with the hash key, as a tally is.
  */
 @JsonTypeName("selected-sums")
 public record SelectedSums(

@@ -21,14 +21,26 @@ import shardproof.workstore.Scratch;
  *
  * @param erasure the id of its act
  * @param folder the id of a folder of scratch that holds nothing but the selection; null if there is a list, like {@code sha256}
+ * @param use null for an open erasure, and wherever the ledger keeps a list
  */
 public record StoredSelector(
         String erasure,
         @Nullable String folder,
         @Nullable String sha256,
-        @Nullable ErasedList list) {
+        @Nullable ErasedList list, @Nullable Use use) {
+    /** How a task uses the list of a closed erasure, which only finds rows that are back. */
+    public enum Use {
+        CLOSED,
+        /** Another job keeps it, so it may name columns that this job's files do not have. */
+        BORROWED
+    }
+
+    public StoredSelector as(@Nullable Use other) {
+        return new StoredSelector(erasure, folder, sha256, list, other);
+    }
+
     public static StoredSelector ofList(String erasure, ErasedList list) {
-        return new StoredSelector(erasure, null, null, list);
+        return new StoredSelector(erasure, null, null, list, null);
     }
 
     /** Stands in for the list of the rows that an acceptance has given up in these shards. */

@@ -1,5 +1,11 @@
 package shardproof.rules.custody;
 
+import shardproof.common.BadInputException;
+import org.jspecify.annotations.Nullable;
+import shardproof.job.SideSettings;
+import shardproof.job.Selection;
+import shardproof.job.Selector;
+import shardproof.job.Job;
 import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.List;
@@ -20,6 +26,15 @@ public final class ErasureRule {
                 "the erasure " + id
                         + " is still open and has some of these rows, and a redaction may share no row with another open erasure."
                         + " Carry it out and audit first, or run " + ActAdvice.withdraw(List.of(id)));
+    }
+
+    /** A row that leaves a job's range, or gets another key, would be given up with all its columns. */
+    public static void requireRedactable(
+            Selector selector, String job, List<String> key, Job.@Nullable Range range, SideSettings settings) {
+        selector.redactedAmong(Selection.unredactable(key, range), settings).ifPresent(column -> {
+            throw new BadInputException("--set cannot change '" + column + "', since it is part of the key or the range under which the job "
+                    + job + " compares or owes these rows");
+        });
     }
 
     /** Without an erasure's list, nothing tells its rows from those that a verdict or an act would make owed. */

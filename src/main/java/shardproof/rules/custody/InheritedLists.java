@@ -1,5 +1,7 @@
 package shardproof.rules.custody;
 
+import com.google.common.collect.Maps;
+import java.util.function.Predicate;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +25,19 @@ public record InheritedLists(List<Custody> all, Map<String, Home> moving) {
         return list == null ? erasure : withOrigins(erasure, list, Set.of());
     }
 
-    /** A job's copy, with the origins of all rows that lie in these top folders by now. */
+    /** A job's copy, with the origins of all rows that lie in these archives by now. Two tables may share a top folder. */
+    public Erasure extendedIn(Erasure copy, String job, List<Home> archives) {
+        return extended(copy, job, home -> archives.stream().anyMatch(archive -> archive.folder().equals(home.folder())
+                && Maps.difference(archive.speltOut(), home.speltOut()).entriesDiffering().isEmpty()));
+    }
+
+    /** The same for whole top folders, as entries before format 13 have it. */
     public Erasure extended(Erasure copy, String job, Stream<String> folders) {
+        Set<String> here = folders.collect(Collectors.toSet());
+        return extended(copy, job, home -> here.contains(home.folder()));
+    }
+
+    private Erasure extended(Erasure copy, String job, Predicate<Home> here) {
         ErasedList list = copy.selector().list();
         if (list == null || list.jobs().isEmpty()) {
             return copy;
@@ -33,21 +46,19 @@ public record InheritedLists(List<Custody> all, Map<String, Home> moving) {
         if (list.jobs().contains(job)) {
             return withOrigins(copy, list, Set.of(job));
         }
-        Set<String> here = folders.collect(Collectors.toSet());
         Set<String> origins = all.stream()
                 .flatMap(keeper -> originsIn(here, keeper, copy.id()))
                 .collect(Collectors.toSet());
         return withOrigins(copy, list, Sets.union(list.origins(), origins));
     }
 
-    private Stream<String> originsIn(Set<String> folders, Custody keeper, String erasure) {
+    private Stream<String> originsIn(Predicate<Home> here, Custody keeper, String erasure) {
         Erasure kept = keeper.erasure(erasure);
         ErasedList list = kept == null ? null : kept.selector().list();
         return list == null
                 ? Stream.empty()
                 : keeper.open().stream()
-                        .filter(owed -> folders.contains(
-                                moving.getOrDefault(owed.id(), owed.home()).folder()))
+                        .filter(owed -> here.test(moving.getOrDefault(owed.id(), owed.home())))
                         .map(Obligation::job)
                         .distinct()
                         .flatMap(job -> list.jobs().contains(job) ? Stream.of(job) : list.origins().stream());

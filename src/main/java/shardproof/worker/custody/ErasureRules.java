@@ -1,5 +1,7 @@
 package shardproof.worker.custody;
 
+import shardproof.job.SideSettings;
+import shardproof.rules.custody.Home;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -47,6 +49,7 @@ final class ErasureRules implements AutoCloseable {
     private final Job layout;
     private final String placing;
     private @Nullable EntryTable table;
+ private int added;
 
     ErasureRules(TaskContext context, Job layout) {
         this.context = context;
@@ -57,9 +60,10 @@ final class ErasureRules implements AutoCloseable {
     /** Reads the indexes of lists, but none of their entries. */
     void add(List<StoredSelector> erasures) throws IOException {
         for (StoredSelector each : erasures) {
+ int rank = added++;
             ErasedList list = each.list();
             if (list != null) {
-                add(each.erasure(), list);
+                add(each, list, rank);
                 continue;
             }
             Optional<Selector> selector = each.read(context::scratchOf);
@@ -113,8 +117,7 @@ final class ErasureRules implements AutoCloseable {
         sections.forEach((rule, section) -> requireNonNull(rules.get(rule).list())
                 .set(
                         lost.contains(ids.get(rule))
-                                ? _ -> false
-                                : entry -> all.has(2 * rule, entry) && !all.has(2 * rule + 1, entry),
+                                ? _ -> false : entry -> all.has(2 * rule, entry), entry -> all.has(2 * rule + 1, entry),
                         tenantsOf(piecesOf(section, shards))));
     }
 
@@ -125,7 +128,8 @@ final class ErasureRules implements AutoCloseable {
         }
     }
 
-    private void add(String erasure, ErasedList list) throws IOException {
+    private void add(StoredSelector stored, ErasedList list, int rank) throws IOException {
+ String erasure = stored.erasure();
         List<ListIndex.Section> all = new ArrayList<>();
         for (String name : list.indexes()) {
             Optional<byte[]> index = find(name);
@@ -136,14 +140,32 @@ final class ErasureRules implements AutoCloseable {
             all.addAll(ListIndex.parse(index.get()).sections());
         }
         for (ListIndex.Section section : ofOrigins(all, list.origins())) {
-            if (section.shape().appliesTo(layout) && section.shape().findsIn(layout, section.key())) {
-                var rows = new RowList(Base64.getDecoder().decode(list.key()), section.tenant());
-                rows.set(_ -> false, tenantsOf(section.pieces()));
+            Selector shape = section.shape();
+            if (shape.appliesTo(layout)
+                    && shape.findsIn(layout, section.key())
+                    && !liesBeside(shape)
+                    && (stored.use() != StoredSelector.Use.BORROWED || shape.isStoredFor(layout))) {
+                var form = new RowList.Form(
+                        section.tenant(),
+                        section.bounds().stream().filter(name -> shape.isComparedBy(layout, name)).toList(),
+                        section.wholeRows(),
+                        section.wholeRows() || layout.keysRepeat());
+                var rows = new RowList(Base64.getDecoder().decode(list.key()), form);
+                rows.set(_ -> false, _ -> false, tenantsOf(section.pieces()));
                 sections.put(rules.size(), section);
-                rules.add(new Eraser.Rule(section.shape(), rows));
+                rules.add(new Eraser.Rule(shape, rows, stored.use() != null, rank));
                 ids.add(erasure);
             }
         }
+    }
+
+    /** Whether the job reads a part of another of the erasure's archives, which shares its top folder with the section's. */
+    private boolean liesBeside(Selector shape) {
+        Home own = Home.of(layout, null, null);
+        return !shape.named().contains(layout.name())
+                && shape.beside().values().stream()
+                        .flatMap(others -> others.values().stream())
+                        .anyMatch(path -> !path.isEmpty() && new Home(path, SideSettings.NONE, null, null).holds(own));
     }
 
     /** An archive that the erasure does not know by its folder has only the rows of the jobs from which it was migrated. */

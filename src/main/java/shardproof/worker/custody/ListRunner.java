@@ -1,5 +1,11 @@
 package shardproof.worker.custody;
 
+import shardproof.task.StoredSelector;
+import shardproof.format.ReadOptions;
+import shardproof.input.RowSource;
+import java.util.function.Consumer;
+import shardproof.row.Column;
+import shardproof.job.RangeBounds;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -38,22 +44,27 @@ import shardproof.workstore.LostObjectException;
 record ListRunner(TaskContext context, TaskStores stores, InputReader reader) {
     ListedPieces run(ErasureTask.ListSelected task) throws IOException {
         Job job = context.job;
-        Selector selector = task.selection()
-                .read(context::scratchOf)
-                .orElseThrow(() -> new LostObjectException(
-                        List.of(String.valueOf(task.selection().sha256()))));
+        Selector selector = read(task.selection());
         if (!selector.appliesTo(job)) {
             return new ListedPieces(List.of());
         }
-        Selector shape = selector.identifying(job);
+        Selector shape = selector.identifying(job, task.ranges());
         List<String> key = shape.selection().columns().subList(0, job.key().size());
-        String tenant = key.get(job.key().indexOf(job.shardColumn()));
+        var form = new RowList.Form(
+                key.get(job.key().indexOf(job.shardColumn())), shape.bounds(), job.keysRepeat(), job.keysRepeat());
         List<Eraser.Rule> rules = List.of(
-                new Eraser.Rule(shape, new RowList(Base64.getDecoder().decode(task.key()), tenant)),
+                new Eraser.Rule(shape, new RowList(Base64.getDecoder().decode(task.key()), form)),
                 new Eraser.Rule(selector, null));
-        List<ListIndex.Piece> pieces = list(dataFiles(task.scans()), task.reading(), rules, (_, _) -> true);
-        return new ListedPieces(
-                List.of(new ListIndex.Section(shape, key, tenant, ErasedList.placingOf(job), pieces, List.of())));
+        List<ListIndex.Piece> pieces = list(
+                dataFiles(task.scans()), task.reading(), rules, List.of(), Eraser::listSelected, (_, _) -> true);
+        return new ListedPieces(List.of(new ListIndex.Section(
+                shape, key, form.tenant(), ErasedList.placingOf(job), pieces, List.of(), form.bounds(), form.wholeRows())));
+    }
+
+    ListedPieces run(ErasureTask.ListUnselected task) throws IOException {
+        var selection = new Eraser.Rule(read(task.selection()), null);
+        return accept(task.list(), task.scans(), (rule, files) -> list(
+                files, task.reading(), List.of(rule, selection), List.of(), Eraser::listUnselected, (_, _) -> true));
     }
 
     ListedPieces run(ErasureTask.ListAccepted task) throws IOException {
@@ -62,25 +73,15 @@ record ListRunner(TaskContext context, TaskStores stores, InputReader reader) {
         Set<ByteBuffer> tenants = task.tenants().stream()
                 .map(text -> ByteBuffer.wrap(SelectedText.parse(type, text)))
                 .collect(Collectors.toSet());
-        List<ListIndex.Section> found = new ArrayList<>();
-        try (var list = new ErasureRules(context, context.job)) {
-            list.add(List.of(task.list()));
-            List<Target> files = dataFiles(task.scans()).stream()
-                    .filter(file -> list.mayPick(file, 0))
-                    .toList();
-            list.load(files);
-            for (var section : list.sections.entrySet()) {
-                List<ListIndex.Piece> accepted = list(
-                        files,
-                        task.reading(),
-                        List.of(list.rules.get(section.getKey())),
-                        (row, shard) -> row.changes() && (shards.contains(shard) || tenants.contains(row.tenant())));
-                if (!accepted.isEmpty()) {
-                    found.add(section.getValue().with(List.of(), accepted));
-                }
-            }
-        }
-        return new ListedPieces(found);
+        RangeBounds own = context.job.rangeBounds();
+        RangeBounds range = own == null ? null : new RangeBounds(0, own.from(), own.before());
+        return accept(task.list(), task.scans(), (rule, files) -> list(
+                files,
+                task.reading(),
+                List.of(rule),
+                own == null ? List.of() : List.of(context.job.columns().get(own.column())),
+                (eraser, source, options, sink) -> eraser.listReturned(source, options, range, sink),
+                (row, shard) -> shards.contains(shard) || tenants.contains(row.tenant())));
     }
 
     /** Accepted entries go to each earlier section of their shape, and never to a later one. */
@@ -124,28 +125,59 @@ record ListRunner(TaskContext context, TaskStores stores, InputReader reader) {
         }
     }
 
-    /** Stores the {@code wanted} rows that the last rule picks, as the first rule's list hashes them. */
+    private Selector read(StoredSelector selection) throws IOException {
+        return selection
+                .read(context::scratchOf)
+                .orElseThrow(() -> new LostObjectException(List.of(String.valueOf(selection.sha256()))));
+    }
+
+    private interface SectionStep {
+        List<ListIndex.Piece> accept(Eraser.Rule section, List<Target> files) throws IOException;
+    }
+
+    /** Each section of the list for which the step has stored accepted entries, with only those. */
+    private ListedPieces accept(StoredSelector stored, List<Task.Stored> scans, SectionStep step) throws IOException {
+        List<ListIndex.Section> found = new ArrayList<>();
+        try (var list = new ErasureRules(context, context.job)) {
+            list.add(List.of(stored));
+            List<Target> files = dataFiles(scans).stream().filter(file -> list.mayPick(file, 0)).toList();
+            list.load(files);
+            for (var section : list.sections.entrySet()) {
+                List<ListIndex.Piece> accepted = step.accept(list.rules.get(section.getKey()), files);
+                if (!accepted.isEmpty()) {
+                    found.add(section.getValue().with(List.of(), accepted));
+                }
+            }
+        }
+        return new ListedPieces(found);
+    }
+
+    private interface FileStep {
+        void list(Eraser eraser, RowSource source, ReadOptions options, Consumer<Eraser.Listed> sink) throws FileFault;
+    }
+
+    /** Stores the entries of the {@code wanted} rows that the step finds. It reads the {@code first} columns before those of the rules. */
     private List<ListIndex.Piece> list(
             List<Target> files,
             ProofTask.Reading reading,
             List<Eraser.Rule> rules,
+            List<Column> first,
+            FileStep step,
             BiPredicate<Eraser.Listed, Integer> wanted)
             throws IOException {
         var writer = new PieceWriter(stores.evidence(), context.budgetBytes);
         ShardRule rule = context.rule();
-        int last = rules.size() - 1;
+ // A list that is being written has no entry yet, and so rules out no file.
+ int from = rules.getFirst().closed() ? 0 : 1;
         try (var scanner = new ReadingScanner(context, context.job, reading);
-                var eraser = new Eraser(rules, List.of(), scanner.options(FileRole.ARCHIVE), context.job)) {
+                var eraser = new Eraser(rules, first, scanner.options(FileRole.ARCHIVE), context.job)) {
             List<Target> admitted = files.stream()
-                    .filter(file -> eraser.admits(scanner.roleFor(eraser.columns(), roleOf(file)), last))
+                    .filter(file -> eraser.admits(scanner.roleFor(eraser.columns(), roleOf(file)), from))
                     .toList();
             new SecondRead(context, stores, reader).readInBlocks(admitted, (file, open, role) -> {
                 try {
-                    eraser.list(
-                            open.apply(scanner.roleFor(eraser.columns(), role)),
+                    step.list(eraser, open.apply(scanner.roleFor(eraser.columns(), role)),
                             scanner.options(FileRole.ARCHIVE),
-                            last,
-                            0,
                             row -> {
                                 int shard = rule.shardOf(
                                         row.tenant().array(), 0, row.tenant().remaining());

@@ -1,5 +1,11 @@
 package shardproof.worker.custody;
 
+import shardproof.reconcile.Tally;
+import shardproof.workstore.Block;
+import shardproof.job.Selection;
+import shardproof.row.Column;
+import java.nio.ByteBuffer;
+import java.util.Base64;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
@@ -45,6 +51,10 @@ final class SelectedRows implements AutoCloseable {
     /** The places of the rules that count only the picked rows. */
     private final Set<Integer> byRange = new HashSet<>();
 
+    /** The places of the open redactions that would take rows out of the pick's range or shard, and so give up all their columns. */
+    private final Set<Integer> moving = new HashSet<>();
+
+    private final byte[] hashKey;
     private final Set<String> met = new TreeSet<>();
     private final Set<String> exceeded = new TreeSet<>();
     /** The ids of the pick's erasures, even of those that have listed no row of this job. */
@@ -74,6 +84,18 @@ final class SelectedRows implements AutoCloseable {
         narrow = new Eraser(erasures.rules, List.of(), scanner.options(FileRole.ARCHIVE), layout);
         wide = new Eraser(erasures.rules, table.columns(), scanner.options(FileRole.ARCHIVE), layout);
         tenants = new TenantDigests(table);
+        hashKey = Base64.getDecoder().decode(pick.reading().hashKey());
+        Set<Integer> fixed = Selection.unredactable(table.key(), table.range()).stream().map(Column.names(table.columns())::indexOf).collect(Collectors.toSet());
+        IntStream.range(0, erasures.rules.size())
+                .filter(rule -> !erasures.rules.get(rule).closed() && wide.redactsAny(rule, fixed))
+                .forEach(moving::add);
+    }
+
+    /** The plain form of a block of {@link SelectedSums#tenants}. */
+    static ByteBuffer opened(Block sealed, byte[] hashKey) {
+        byte[] bytes = new byte[sealed.content().remaining()];
+        sealed.content().duplicate().get(bytes);
+        return ByteBuffer.wrap(Tally.open(bytes, hashKey).bytes());
     }
 
     /** Whether the file's path allows it a selected row. */
@@ -121,7 +143,8 @@ final class SelectedRows implements AutoCloseable {
     }
 
     SelectedSums result(Scratch scratch) throws IOException {
-        return new SelectedSums(changes, selected, left, erasures.lost, met, exceeded, tenants.store(scratch));
+        met.addAll(idsOf(narrow.takingResults(), _ -> true));
+ return new SelectedSums(changes, selected, left, erasures.lost, met, exceeded, tenants.storeSealed(scratch, hashKey));
     }
 
     @Override
@@ -135,16 +158,18 @@ final class SelectedRows implements AutoCloseable {
     private void count(Eraser.Fate fate, long rows, boolean inRange) {
         Predicate<Integer> counts = index -> rows > 0 && isAdded(index) && byRange.contains(index) == inRange;
         idsOf(fate.selecting(), counts).forEach(id -> selected.merge(id, rows, Long::sum));
-        idsOf(fate.changing(), counts).forEach(id -> left.merge(id, rows, Long::sum));
+        idsOf(fate.unfinished(), counts).forEach(id -> left.merge(id, rows, Long::sum));
     }
 
     private void add(RowSource source, FileRole.Data role, RowScanner.RowFilter picked, Eraser.Fate fate)
             throws FileFault {
-        Set<Integer> before = Sets.filter(fate.selecting(), index -> !isAdded(index));
+        Set<Integer> selecting = Sets.difference(fate.selecting(), moving);
+        Set<Integer> changing = Sets.difference(fate.changing(), moving);
+        Set<Integer> before = Sets.filter(selecting, index -> !isAdded(index));
         if (!Collections.disjoint(fate.selecting(), byRange)) {
             scanner.scan(wide.rows(source, fate, Set.of()), role, picked, batch -> count(fate, batch.size(), true));
         }
-        if (before.stream().anyMatch(wide::deletes) || fate.changing().stream().noneMatch(this::isAdded)) {
+        if (before.stream().anyMatch(wide::deletes) || changing.stream().noneMatch(this::isAdded)) {
             return;
         }
         boolean deleted = fate.selecting().stream().anyMatch(wide::deletes);
@@ -152,9 +177,9 @@ final class SelectedRows implements AutoCloseable {
         scanner.scan(wide.rows(source, fate, before), role, picked, batch -> add(batch, false, taken));
         Map<Integer, Digest> stored = Map.copyOf(taken);
         if (!deleted) {
-            scanner.scan(wide.rows(source, fate, fate.selecting()), role, picked, batch -> add(batch, true, taken));
+            scanner.scan(wide.rows(source, fate, selecting), role, picked, batch -> add(batch, true, taken));
         }
-        Set<String> by = idsOf(fate.changing(), index -> isAdded(index) && wide.deletes(index) == deleted);
+        Set<String> by = idsOf(changing, index -> isAdded(index) && wide.deletes(index) == deleted);
         Set<String> overlapping = idsOf(before, _ -> true);
         taken.forEach((shard, rows) -> changes.merge(
                 shard,

@@ -1,5 +1,6 @@
 package shardproof.worker.scan;
 
+import java.util.function.Function;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -64,10 +65,18 @@ public final class TenantDigests {
         return store(byShard, crowded, scratch);
     }
 
-    public static TenantSums store(SortedMap<Integer, Tally> byShard, Set<Integer> crowded, Scratch scratch)
-            throws IOException {
+    /** Stores each shard's block as {@link Tally#seal} makes it. */
+    public TenantSums storeSealed(Scratch scratch, byte[] hashKey) throws IOException {
+        return store(byShard, crowded, scratch, tally -> tally.seal(hashKey));
+    }
+
+    public static TenantSums store(SortedMap<Integer, Tally> byShard, Set<Integer> crowded, Scratch scratch) throws IOException {
+        return store(byShard, crowded, scratch, Tally::bytes);
+    }
+
+    private static TenantSums store(SortedMap<Integer, Tally> byShard, Set<Integer> crowded, Scratch scratch, Function<Tally, byte[]> form) throws IOException {
         List<Block> blocks = new ArrayList<>();
-        byShard.forEach((shard, tally) -> blocks.add(new Block(shard, ByteBuffer.wrap(tally.bytes()))));
+        byShard.forEach((shard, tally) -> blocks.add(new Block(shard, ByteBuffer.wrap(form.apply(tally)))));
         return new TenantSums(blocks.isEmpty() ? List.of() : List.of(scratch.put(blocks)), crowded);
     }
 

@@ -1,5 +1,6 @@
 package shardproof.control.custody.erase;
 
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 import static shardproof.control.runtime.Procedures.await;
 
@@ -54,7 +55,12 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
     /** Adds the selected rows of this archive to the list, unless the erasure will not be recorded. */
     void list() {
         if (total.isToBeRecorded() && !(total.left.isEmpty() && total.obligations.isEmpty())) {
-            ErasedList own = await(new RowLists(scanned).of(stored, key));
+            var lists = new RowLists(scanned);
+            ErasedList own = await(lists.of(stored, key));
+            // Otherwise a row's identity has all that selects it.
+            if (!Collections.disjoint(selector.selection().selectsBy(), selector.selection().redacted())) {
+                own = await(lists.sparing(own, stored));
+            }
             if (Set.copyOf(selector.folders().values()).size() > 1
                     || !selector.beside().isEmpty()) {
                 own = own.withJobs(selector.folders().keySet());
@@ -65,6 +71,8 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
 
     /** For the obligations of a job that names this archive, or a part of it. */
     void subtractOwn(JobState job) {
+        Job own = job.job();
+        ErasureRule.requireRedactable(selector.in(own), own.name(), own.key(), own.range(), own.archiveSettings());
         Custody custody = job.custody();
         Predicate<Obligation> moved =
                 MoveRule.hasLeft(job.job(), scanned.session().ledger.custodies());
@@ -151,6 +159,8 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                 .filter(sought)
                 .filter(owed -> !total.found.contains(owed.id()))
                 .toList();
+        open.forEach(owed -> ErasureRule.requireRedactable(
+                selector.in(scanned.job().job()), owed.job(), owed.terms().key(), owed.terms().range(), owed.home().settings()));
         ErasedRows.Found found = await(rows.find(open));
         await(rows.subtract(found.records(), stored));
         SelectedSums pending = await(rows.pending());

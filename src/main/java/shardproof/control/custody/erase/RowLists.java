@@ -1,5 +1,16 @@
 package shardproof.control.custody.erase;
 
+import shardproof.row.Column;
+import java.util.Collections;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import shardproof.rules.custody.Obligation;
+import shardproof.rules.Terms;
+import shardproof.ledger.Ledger;
+import shardproof.rules.custody.Home;
+import shardproof.job.Job;
+import shardproof.control.custody.proof.ArchiveLists;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -36,8 +47,8 @@ record RowLists(ScannedArchive scanned) {
 
     /** Lists the rows that a selection picks in the scanned archive. */
     CompletableFuture<ErasedList> of(StoredSelector selection, String key) {
-        return inBatches(scans ->
-                        new ErasureTask.ListSelected(scans, scanned.search().scanned(), selection, key))
+        List<String> ranges = rangeColumns();
+        return inBatches(scans -> new ErasureTask.ListSelected(scans, scanned.search().scanned(), selection, key, ranges))
                 .thenCompose(sections -> {
                     Map<Integer, Long> rows = new TreeMap<>();
                     new ListIndex(sections)
@@ -53,11 +64,21 @@ record RowLists(ScannedArchive scanned) {
                 });
     }
 
-    /** Takes the rows of some shards or tenants that are back out of the closed lists. */
+    /** Takes the rows off a new list that only resemble the selected ones. */
+    CompletableFuture<ErasedList> sparing(ErasedList list, StoredSelector selection) {
+        StoredSelector listed = StoredSelector.ofList(selection.erasure(), list).as(StoredSelector.Use.CLOSED);
+        return rangeColumns().isEmpty() && !scanned.job().job().keysRepeat()
+                ? completedFuture(list)
+                : inBatches(scans -> new ErasureTask.ListUnselected(scans, scanned.search().scanned(), listed, selection))
+                        .thenCompose(others -> others.isEmpty()
+                                ? completedFuture(list)
+                                : store(list.indexes(), others).thenApply(list::withIndex));
+    }
+
+    /** Takes the rows of some shards or tenants that are back out of the archive's closed lists. */
     CompletableFuture<List<ClosedLists.Replacement>> accepting(List<Integer> shards, List<String> tenants) {
         return Futures.each(
-                        scanned.open().custody().closedLists().all().stream()
-                                .filter(list -> !list.isUnlisted())
+                        ArchiveLists.of(scanned.session().ledger, scanned.job(), scanned.open().custody()).all().stream()
                                 .filter(list -> !tenants.isEmpty()
                                         || shards.stream()
                                                 .anyMatch(shard -> list.concerns(
@@ -67,7 +88,7 @@ record RowLists(ScannedArchive scanned) {
                                         scans, scanned.search().scanned(), list, shards, tenants))
                                 .thenCompose(back -> back.isEmpty()
                                         ? completedFuture(Optional.<ClosedLists.Replacement>empty())
-                                        : replace(List.of(list), back).thenApply(Optional::of)))
+                                        : replace(List.of(list.as(null)), back).thenApply(Optional::of)))
                 .thenApply(each -> each.stream().flatMap(Optional::stream).toList());
     }
 
@@ -123,6 +144,27 @@ record RowLists(ScannedArchive scanned) {
                                             .thenCompose(listed -> log.sweep(requireNonNull(
                                                     open.selector().folder()))));
                 });
+    }
+
+    /** The job's names for the columns by which any job of its files has a range, or had one for rows that are still owed. */
+    private List<String> rangeColumns() {
+        Job own = scanned.job().job();
+        Home archive = scanned.job().home(null);
+        Ledger ledger = scanned.session().ledger;
+        Stream<Terms> jobs = ledger.states().stream()
+                .filter(job -> !job.temporary() && !job.home(null).isApartFrom(archive))
+                .map(JobState::terms);
+        Stream<Terms> owed = ledger.custodies().stream()
+                .flatMap(custody -> custody.open().stream())
+                .filter(each -> each.terms().range() != null && !each.home().isApartFrom(archive))
+                .map(Obligation::terms);
+        Set<String> stored = Stream.concat(jobs, owed)
+                .flatMap(terms -> Stream.ofNullable(terms.range())
+                        .flatMap(range -> terms.archiveSettings().namesInFiles(range.column()).stream()))
+                .collect(Collectors.toSet());
+        return Column.names(own.columns()).stream()
+                .filter(name -> !Collections.disjoint(own.archiveSettings().namesInFiles(name), stored))
+                .toList();
     }
 
     private CompletableFuture<ClosedLists.Replacement> replace(

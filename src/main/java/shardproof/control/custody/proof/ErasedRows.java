@@ -1,5 +1,6 @@
 package shardproof.control.custody.proof;
 
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -228,8 +229,9 @@ public final class ErasedRows {
         Digest rest = restOf(record, selected);
         Optional<Provable> known = Streams.findLast(
                 ProofRule.ownLine(custody, record).stream().filter(each -> rest.equals(each.digest())));
-        return known.isPresent()
-                ? completedFuture(known)
+        // What a redaction has made of one row may equal another that a list has, and no erasure takes twice.
+        boolean again = !Collections.disjoint(Remainder.of(record).erasures(), selected.changeOf(record.shard()).by());
+        return known.isPresent() || again ? completedFuture(known)
                 : sums.afterAll(Remainder.of(record), record.shard(), pick)
                         .thenApply(resting -> ErasureRule.contradicts(custody, record, rest, resting)
                                 ? Optional.empty()

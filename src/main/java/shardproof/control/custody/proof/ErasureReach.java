@@ -57,8 +57,7 @@ record ErasureReach(ScanStage sides, ScanStage.Archive archive, Map<String, Home
     private List<Erasure> withOrigins(List<Erasure> copies) {
         var lists = new InheritedLists(sides.session().ledger.custodies(), moving);
         return copies.stream()
-                .map(copy -> lists.extended(
-                        copy, job().job().name(), Stream.of(job().home(null).folder())))
+                .map(copy -> lists.extendedIn(copy, job().job().name(), List.of(job().home(null))))
                 .toList();
     }
 

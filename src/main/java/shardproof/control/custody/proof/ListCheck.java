@@ -1,5 +1,8 @@
 package shardproof.control.custody.proof;
 
+import shardproof.rules.custody.Erasure;
+import shardproof.rules.custody.Custody;
+import shardproof.ledger.Ledger;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -19,23 +22,30 @@ import shardproof.rules.custody.UnlistedRows;
 import shardproof.task.SelectedSums;
 import shardproof.task.StoredSelector;
 
-/** Holds a scanned archive against the lists of a job's erasures. A shard without listed rows costs no read. */
+/** Holds a scanned archive against the lists of the erasures that concern it. A shard without listed rows costs no read. */
 public final class ListCheck {
     private final JobState job;
     private final OpenErasures open;
     private final ErasedRows rows;
+ private final ArchiveLists closedLists;
 
     public ListCheck(ScanStage sides, ScanStage.Archive archive, OpenErasures open) {
         this.open = open;
         job = sides.listing().state();
         rows = new ErasedRows(sides, archive, open);
+ closedLists = ArchiveLists.of(sides.session().ledger, job, open.custody());
     }
 
-    /** Whether a list of the job may have a row of the shard. */
-    public static boolean concerns(JobState job, OpenErasures open, int shard) {
-        return new UnlistedRows(open.custody()).ofFormerActsIn(job.job(), shard).isPresent()
-                || Stream.concat(open.selectors().stream(), open.custody().closedLists().all().stream())
-                        .anyMatch(each -> each.concerns(job.job(), shard));
+    /** Those of the shards of which a list may have a row, or would have if it had been made. */
+    public static List<Integer> concerned(Ledger ledger, JobState job, List<Integer> shards) {
+        Custody custody = job.custody();
+        List<StoredSelector> lists = Stream.concat(
+                        OpenErasures.of(custody).selectors().stream(), ArchiveLists.of(ledger, job, custody).all().stream())
+                .toList();
+        return shards.stream()
+                .filter(shard -> !new UnlistedRows(custody).idsIn(job.job(), shard).isEmpty()
+                        || lists.stream().anyMatch(each -> each.concerns(job.job(), shard)))
+                .toList();
     }
 
     /** By shard, why no verdict may make further rows owed: erased ones are back, or a list is lacking that would show it. */
@@ -46,7 +56,7 @@ public final class ListCheck {
                 List<String> lost = Stream.concat(
                                 lostIn(shard, closed), open.lostIn(job.job(), shard, pending.lost()).stream())
                         .toList();
-                if (!closed.changeOf(shard).by().isEmpty()) {
+                if (isAnyBack(shard, closed)) {
                     refusals.put(shard, ErasureRule.ofReturnedRows(shard));
                 } else if (!lost.isEmpty()) {
                     refusals.put(shard, ErasureRule.withoutList(Code.UNACCOUNTED, lost));
@@ -70,18 +80,27 @@ public final class ListCheck {
     }
 
     /** The same only for the rows that have been listed. */
-    CompletableFuture<Map<Integer, OwedRows.Erased>> listedReturns(List<Integer> shards) {
+    public CompletableFuture<Map<Integer, OwedRows.Erased>> listedReturns(List<Integer> shards) {
         return closedIn(shards)
                 .thenApply(closed -> Maps.toMap(shards, shard -> {
-                    if (!closed.changeOf(shard).by().isEmpty()) {
+                    if (isAnyBack(shard, closed)) {
                         return OwedRows.Erased.BACK;
                     }
                     return lostIn(shard, closed).findAny().isPresent() ? OwedRows.Erased.UNTOLD : OwedRows.Erased.GONE;
                 }));
     }
 
+    /** An open redaction may have written a value that a closed list has. */
     private CompletableFuture<SelectedSums> closedIn(List<Integer> shards) {
-        return rows.selectedBy(closedLists(shards).toList());
+        List<StoredSelector> closed = closedLists.in(job, shards);
+        Stream<StoredSelector> writing = open.all().stream()
+                .filter(each -> each.redacts() && !closed.isEmpty())
+                .map(Erasure::selector);
+        return rows.selectedBy(Stream.concat(closed.stream(), writing).toList());
+    }
+
+    private boolean isAnyBack(int shard, SelectedSums found) {
+        return closedLists.all().stream().map(StoredSelector::erasure).anyMatch(found.changeOf(shard).by()::contains);
     }
 
     private List<String> unlistedIn(int shard) {
@@ -89,12 +108,6 @@ public final class ListCheck {
     }
 
     private Stream<String> lostIn(int shard, SelectedSums closed) {
-        return closedLists(List.of(shard)).map(StoredSelector::erasure).filter(closed.lost()::contains);
-    }
-
-    private Stream<StoredSelector> closedLists(List<Integer> shards) {
-        return open.custody().closedLists().all().stream()
-                .filter(list -> !list.isUnlisted())
-                .filter(list -> shards.stream().anyMatch(shard -> list.concerns(job.job(), shard)));
+        return closedLists.in(job, List.of(shard)).stream().map(StoredSelector::erasure).distinct().filter(closed.lost()::contains);
     }
 }

@@ -1,5 +1,6 @@
 package shardproof.control.custody.proof;
 
+import shardproof.rules.custody.OwedRows;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static shardproof.control.runtime.Procedures.await;
 
@@ -52,9 +53,10 @@ public record ScannedArchive(ScanStage sides, ScanStage.Archive archive, OpenEra
     /** What the open erasures leave of obligations that are about to be recorded on this listing, with these moves of homes. */
     public static CompletableFuture<List<Heir>> remaindersOf(
             Session session, ListingSnapshot listing, List<Obligation> added, Map<String, Home> moving) {
-        return !session.ledger.hasOpenErasures()
+        List<Integer> unchecked = uncheckedAmong(session, added);
+        return !session.ledger.hasOpenErasures() && unchecked.isEmpty()
                 ? completedFuture(List.of())
-                : scan(session, listing).thenCompose(own -> own.reached(moving)).thenCompose(scanned -> {
+                : scan(session, listing).thenCompose(own -> own.requireNoneBack(unchecked).thenCompose(clean -> own.reached(moving))).thenCompose(scanned -> {
                     if (scanned.open.all().isEmpty()) {
                         return completedFuture(List.of());
                     }
@@ -122,6 +124,26 @@ public record ScannedArchive(ScanStage sides, ScanStage.Archive archive, OpenEra
         return sides.compare(shard, ScanStage.Source.NONE, archive)
                 .thenApply(
                         found -> found.archive().minus(pending.changeOf(shard).taken()));
+    }
+
+    /** The shards that are about to owe new rows on a verdict which may be older than another job's closing of an erasure. */
+    private static List<Integer> uncheckedAmong(Session session, List<Obligation> added) {
+        JobState job = session.state();
+        Custody custody = job.custody();
+        ArchiveLists lists = ArchiveLists.of(session.ledger, job, custody);
+        return added.stream()
+                .filter(each -> lists.shared() && !lists.in(job, List.of(each.shard())).isEmpty())
+                .filter(each -> custody.open(each.shard()).stream().noneMatch(each::hasRowsOf))
+                .map(Obligation::shard)
+                .toList();
+    }
+
+    private CompletableFuture<Void> requireNoneBack(List<Integer> shards) {
+        return watch(new ListCheck(sides, archive, open).listedReturns(shards)).thenAccept(found -> found.forEach((shard, erased) -> {
+            if (erased == OwedRows.Erased.BACK) {
+                throw TaskFailedException.finding(ErasureRule.ofReturnedRows(shard));
+            }
+        }));
     }
 
     /** Rows that pass the gate for the first time would stay owed, if a lost list has them. */

@@ -23,8 +23,7 @@ record ListStage(ScanStage sides, CompareStage stage) {
     CompletableFuture<?> apply(Map<Integer, CompletableFuture<ShardComparison>> compared, List<Integer> judged) {
         JobState job = sides.listing().state();
         OpenErasures open = sides.session().ledger.openErasures(job);
-        List<Integer> shards = judged.stream()
-                .filter(shard -> ListCheck.concerns(job, open, shard))
+        List<Integer> shards = ListCheck.concerned(sides.session().ledger, job, judged).stream()
                 .map(shard -> requireNonNull(compared.get(shard)))
                 .filter(found -> !found.isCompletedExceptionally())
                 .map(CompletableFuture::join)

@@ -1,0 +1,137 @@
+package shardproof.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The list of a closed erasure belongs to the archive, so every job that reads those files knows its rows. */
+class ArchiveListsTest extends OnCsvArchive {
+    private static final String COLUMNS = "ws:int id:int year:int body:string";
+    private static final String DIFFER = "released-rows-differ";
+    private static final String OF_2024 = "1,2,2024,c 3,2,2024,d";
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aJobWithoutACertificateRefusesTheErasedRowsUntilItAcceptsThem(boolean verifiedBefore) throws IOException {
+        Path old = released();
+        Path next = year(2024);
+        if (verifiedBefore) {
+            export(next, OF_2024);
+            run("verify", next).expect(0);
+        }
+        eraseTenant(old);
+        export(next, "1,2,2024,c");
+        assertThat(outcome(next)).isEqualTo("VERIFIED");
+
+        put("arc/again.csv", "3,2,2024,d 3,1,2023,b");
+        export(next, OF_2024);
+        assertThat(outcome(next)).isEqualTo(DIFFER);
+        accept(next);
+        release(next, OF_2024).expect(0);
+        run("audit", next).expect(0);
+
+        export(old, "3,1,2023,b");
+        assertThat(outcome(old)).isEqualTo(DIFFER);
+    }
+
+    @Test
+    void soDoesItsGateIfTheVerdictIsOlderThanTheErasure() throws IOException {
+        Path old = released();
+        Path next = year(2024);
+        export(next, OF_2024);
+        run("verify", next).expect(0);
+        erase(old, "ws 3").expect(0);
+        Files.move(root.resolve("arc/three"), root.resolve("aside"));
+        assertThat(openAfterAudit(old)).isZero();
+        Files.move(root.resolve("aside"), root.resolve("arc/three"));
+
+        assertThat(run("release", "--job", "y2024", "--shard", 0, "--json").expect(1).out())
+                .contains(DIFFER);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aListFollowsItsArchiveThroughMigrations(int migrations) throws IOException {
+        eraseTenant(released());
+        Path move = root;
+        String from = "arc";
+        for (int each = 1; each <= migrations; each++) {
+            move = job("m" + each, COLUMNS, "ws, id", "new" + each + "/", "");
+            write("m" + each + "-rows.csv", "shard,rows\n0,2\n");
+            Files.writeString(move, Files.readString(move).replace("path: m" + each + "/", "path: " + from + "/"));
+            put("new" + each + "/one.csv", "1,1,2023,a 1,2,2024,c");
+            run("verify", move, "--release", "--shards", 0).expect(0);
+            delete(from + "/one.csv");
+            from = "new" + each;
+        }
+        String source = migrations == 1 ? "arc" : "new1";
+        write("m" + migrations + "-rows.csv", "shard,rows\n0,1\n");
+
+        put(source + "/late.csv", "3,1,2023,b");
+        put(from + "/late.csv", "3,1,2023,b");
+        assertThat(outcome(move)).isEqualTo(DIFFER);
+        put(source + "/late.csv", "3,7,2023,b");
+        put(from + "/late.csv", "3,7,2023,b");
+        assertThat(outcome(move)).isEqualTo("VERIFIED");
+    }
+
+    @Test
+    void aCopyStillOwesTheRows() throws IOException {
+        Path old = released();
+        Path copy = job("copy", COLUMNS, "ws, id", "copied/", "");
+        put("copied/all.csv", "1,1,2023,a 3,1,2023,b");
+        release(copy, "1,1,2023,a 3,1,2023,b").expect(0);
+        eraseTenant(old);
+
+        put("copied/late.csv", "3,2,2024,d");
+        release(copy, "3,2,2024,d").expect(0);
+        run("audit", "--all").expect(0);
+    }
+
+    @Test
+    void anAuditAsksTheListsEvenIfTheShardHasJustItsOwedRows() throws IOException {
+        Path old = released();
+        Path next = year(2024);
+        release(next, "1,2,2024,c 3,2,2024,d").expect(0);
+        erase(old, "id 1").expect(0);
+        put("arc/late.csv", "3,1,2024,b");
+        release(next, "3,1,2024,b").expect(0);
+        put("arc/one.csv", "1,2,2024,c");
+        put("arc/three/a.csv", "3,2,2024,d");
+        run("audit", "--all");
+        assertThat(openAfterAudit(old)).isZero();
+
+        run("audit", next).expect(1);
+        accept(next);
+        run("audit", "--all").expect(0);
+    }
+
+    /** The job of 2023 in an archive that also has the rows of 2024. */
+    private Path released() throws IOException {
+        Path old = year(2023);
+        put("arc/one.csv", "1,1,2023,a 1,2,2024,c");
+        put("arc/three/a.csv", "3,1,2023,b 3,2,2024,d");
+        release(old, "1,1,2023,a 3,1,2023,b").expect(0);
+        return old;
+    }
+
+    private void eraseTenant(Path job) throws IOException {
+        erase(job, "ws 3").expect(0);
+        delete("arc/three/a.csv");
+        assertThat(openAfterAudit(job)).isZero();
+    }
+
+    private Path year(int year) throws IOException {
+        return job(
+                "y" + year,
+                COLUMNS,
+                "ws, id",
+                "arc/",
+                "range: {column: year, from: %d, before: %d}".formatted(year, year + 1));
+    }
+}
