@@ -104,7 +104,8 @@ public record Selection(
 
     /** A row with another value in one of these columns is another row, or lies beyond what is compared. */
     public static List<String> unredactable(List<String> key, Job.@Nullable Range range) {
-        return Stream.concat(key.stream(), Stream.ofNullable(range).map(Job.Range::column)).toList();
+        return Stream.concat(key.stream(), Stream.ofNullable(range).map(Job.Range::column))
+                .toList();
     }
 
     /** Throws a {@link BadInputException} unless it fits the job. */

@@ -117,7 +117,8 @@ public record Selector(
         Stream<String> others = job.keysRepeat() ? Column.names(job.columns()).stream() : Stream.empty();
         List<String> mayLack = new ArrayList<>(own.optional);
         List<String> identifiers = Stream.concat(job.key().stream(), others).toList();
-        for (String key : Stream.concat(identifiers.stream(), ranges.stream()).distinct().toList()) {
+        for (String key :
+                Stream.concat(identifiers.stream(), ranges.stream()).distinct().toList()) {
             Column column = job.columns().get(Column.names(job.columns()).indexOf(key));
             String name = Column.names(own.columns).stream()
                     .filter(each -> own.isReadAs(each, job.archiveSettings(), column))
@@ -130,7 +131,8 @@ public record Selector(
                     mayLack.add(name);
                 }
             }
-            if (job.key().contains(key) || (identifiers.contains(key) && !selection.redacted().contains(name))) {
+            if (job.key().contains(key)
+                    || (identifiers.contains(key) && !selection.redacted().contains(name))) {
                 identity.add(name);
             }
         }
@@ -154,7 +156,9 @@ public record Selector(
 
     /** Those columns of a list's shape that {@link #identifying} has added only for a range. */
     public List<String> bounds() {
-        return Column.names(columns).stream().filter(name -> !selection.named().contains(name)).toList();
+        return Column.names(columns).stream()
+                .filter(name -> !selection.named().contains(name))
+                .toList();
     }
 
     /** Whether a job compares one of its columns. */
@@ -169,7 +173,8 @@ public record Selector(
                 .allMatch(own -> isComparedBy(job, own)
                         || optional.contains(own)
                         || !Collections.disjoint(
-                                local.settings.namesInFiles(own), job.archiveSettings().uncompared()));
+                                local.settings.namesInFiles(own),
+                                job.archiveSettings().uncompared()));
     }
 
     /** The first of another job's columns that this redaction sets. */

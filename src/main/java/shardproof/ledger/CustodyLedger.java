@@ -1,7 +1,5 @@
 package shardproof.ledger;
 
-import shardproof.rules.custody.Home;
-import shardproof.rules.custody.ClosedLists;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableSortedSet;
@@ -23,9 +21,11 @@ import shardproof.row.Column;
 import shardproof.rules.Decision;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.AdviceRule;
+import shardproof.rules.custody.ClosedLists;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.ForgottenRule;
+import shardproof.rules.custody.Home;
 import shardproof.rules.custody.InheritedLists;
 import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.Obligation;
@@ -185,7 +185,9 @@ final class CustodyLedger {
         }
         switch (any) {
             case CustodyCommand.Owe command -> {
-                return command.stamp().isOnlyBy(revoked) ? Outcome.UNMET : owe(jobs.get(command.job()), command, version);
+                return command.stamp().isOnlyBy(revoked)
+                        ? Outcome.UNMET
+                        : owe(jobs.get(command.job()), command, version);
             }
             case ErasureCommand command -> {
                 return erase(command, version);
@@ -336,7 +338,8 @@ final class CustodyLedger {
     /** A job that has no copy of a list accepts its rows in those of the jobs that have one. */
     private void relist(String accepting, ClosedLists.Replacement lists, int version) {
         JobLedger job = jobs.find(accepting);
-        if (version < Entry.LINKED || (job != null && job.owed().closedLists().all().containsAll(lists.before()))) {
+        if (version < Entry.LINKED
+                || (job != null && job.owed().closedLists().all().containsAll(lists.before()))) {
             change(accepting, custody -> custody.replacingLists(lists));
         } else {
             changeAll(custody -> custody.replacingLists(lists));
@@ -362,7 +365,10 @@ final class CustodyLedger {
         var lists = new InheritedLists(custodies().toList(), Map.of());
         jobs.lasting().filter(job -> !job.owed().erasures().isEmpty()).forEach(job -> {
             Custody before = job.owed();
-            List<Home> homes = before.open().stream().map(owed -> owed.home().withNode(null)).distinct().toList();
+            List<Home> homes = before.open().stream()
+                    .map(owed -> owed.home().withNode(null))
+                    .distinct()
+                    .toList();
             job.custody.owed = before.replacingErasures(copy -> version >= Entry.LINKED
                     ? lists.extendedIn(copy, job.job().name(), homes)
                     : lists.extended(copy, job.job().name(), homes.stream().map(Home::folder)));

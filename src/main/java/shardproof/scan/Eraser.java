@@ -1,15 +1,13 @@
 package shardproof.scan;
 
-import shardproof.row.Encoder;
-import shardproof.job.RangeBounds;
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Sets;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,10 +28,12 @@ import shardproof.format.any.AnyReader;
 import shardproof.input.RowSource;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
+import shardproof.job.RangeBounds;
 import shardproof.job.Selector;
 import shardproof.job.SideSettings;
 import shardproof.row.Column;
 import shardproof.row.ColumnVector;
+import shardproof.row.Encoder;
 
 /**
  * Shows a file's rows as some erasures would leave them. Each selects from the stored rows, and never from another's
@@ -93,7 +93,8 @@ public final class Eraser implements AutoCloseable {
         side = options.side().forColumns(Column.names(hashed));
         optional = new HashSet<>(options.optional());
         List<Map<String, Integer>> indexes = rules.stream()
-                .<Map<String, Integer>>map(each -> Maps.toMap(each.columns(), name -> bind(each.selector, name, layout)))
+                .<Map<String, Integer>>map(
+                        each -> Maps.toMap(each.columns(), name -> bind(each.selector, name, layout)))
                 .toList();
         for (int index = 0; index < rules.size(); index++) {
             Rule rule = rules.get(index);
@@ -125,7 +126,8 @@ public final class Eraser implements AutoCloseable {
                 fate -> fate.selecting.stream().anyMatch(index -> index >= first));
         source.read(reader, widened(options), RowReader.RowGroups.ALL, choice, batch -> {
             for (int row = 0; row < batch.size(); row++) {
-                fates.add(requireNonNull(fateOf(batch, row))); }
+                fates.add(requireNonNull(fateOf(batch, row)));
+            }
             noteResults(batch, first);
         });
         return fates;
@@ -148,8 +150,12 @@ public final class Eraser implements AutoCloseable {
     /** Hands over the rows that the second selector selects, as the list of the first hashes them. */
     public void listSelected(RowSource source, ReadOptions options, Consumer<Listed> sink) throws FileFault {
         ListedRows list = selectors.getFirst().list();
-        forEach(source, options, 1, (batch, row) -> sink.accept(list.listed(
-                batch, row, list.entriesOf(batch, row), selectors.get(1).changes(batch, row))));
+        forEach(
+                source,
+                options,
+                1,
+                (batch, row) -> sink.accept(list.listed(
+                        batch, row, list.entriesOf(batch, row), selectors.get(1).changes(batch, row))));
     }
 
     /** Hands over the rows that the first selector's list knows although the second does not select them, with what tells them apart. */
@@ -341,7 +347,8 @@ public final class Eraser implements AutoCloseable {
     }
 
     /** A batch in which some columns hold one value. */
-    private record Redacted(RowReader.Batch stored, Map<Integer, byte[]> redactions, Map<Integer, ColumnVector> made) implements RowReader.Batch {
+    private record Redacted(RowReader.Batch stored, Map<Integer, byte[]> redactions, Map<Integer, ColumnVector> made)
+            implements RowReader.Batch {
         @Override
         public int size() {
             return stored.size();
@@ -356,11 +363,13 @@ public final class Eraser implements AutoCloseable {
         public ColumnVector column(int index) throws FileFault {
             ColumnVector values = stored.column(index);
             byte[] constant = redactions.get(index);
-            return constant == null ? values : made.computeIfAbsent(index, _ -> {
-                var repeated = new ColumnVector(values.type(), RowReader.BATCH_ROWS);
-                repeated.repeat(constant, size());
-                return repeated;
-            });
+            return constant == null
+                    ? values
+                    : made.computeIfAbsent(index, _ -> {
+                        var repeated = new ColumnVector(values.type(), RowReader.BATCH_ROWS);
+                        repeated.repeat(constant, size());
+                        return repeated;
+                    });
         }
 
         @Override

@@ -1,8 +1,9 @@
 package shardproof.scan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.List;
+
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import javax.crypto.Mac;
@@ -46,7 +47,9 @@ public final class RowList {
     }
 
     /** {@code marks} are those of all tenants with a listed row; null if they are not known. */
-    public void set(Predicate<Entry> listed, Predicate<Entry> takenOff, @Nullable Set<Integer> marks) { entries = listed; accepted = takenOff;
+    public void set(Predicate<Entry> listed, Predicate<Entry> takenOff, @Nullable Set<Integer> marks) {
+        entries = listed;
+        accepted = takenOff;
         tenants = marks;
     }
 
@@ -61,7 +64,8 @@ public final class RowList {
         return lastMark;
     }
 
-    Form form() { return form;
+    Form form() {
+        return form;
     }
 
     boolean mayHave(ByteBuffer tenant) {
@@ -69,9 +73,12 @@ public final class RowList {
     }
 
     boolean has(Entry entry) {
-        return entries.test(entry) && !accepted.test(entry); }
+        return entries.test(entry) && !accepted.test(entry);
+    }
 
- boolean hasAccepted(Entry entry) { return accepted.test(entry); }
+    boolean hasAccepted(Entry entry) {
+        return accepted.test(entry);
+    }
 
     Entry entryOf(ByteBuffer values) {
         return entryOf(values, 0);

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -96,7 +95,10 @@ final class RowSelector {
         return requireNonNull(list);
     }
 
-    boolean selectsBy(int column) { return list != null ? list.selectsBy(column) : Ints.contains(matched, column) || (before != null && before.column() == column);
+    boolean selectsBy(int column) {
+        return list != null
+                ? list.selectsBy(column)
+                : Ints.contains(matched, column) || (before != null && before.column() == column);
     }
 
     /** Whether a row with this value in a column can be selected. */

@@ -32,7 +32,8 @@ public sealed interface ErasureTask<R extends Result> extends ProofTask<R> {
 
     /** Stores the entries of the rows that a selection picks, hashed with {@code key}. The {@code ranges} are columns of the job. */
     @JsonTypeName("list-selected")
-    record ListSelected(List<Stored> scans, ProofTask.Reading reading, StoredSelector selection, String key, List<String> ranges)
+    record ListSelected(
+            List<Stored> scans, ProofTask.Reading reading, StoredSelector selection, String key, List<String> ranges)
             implements ErasureTask<ListedPieces> {
         @Override
         public String toString() {

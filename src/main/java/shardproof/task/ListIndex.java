@@ -1,13 +1,13 @@
 package shardproof.task;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.Objects;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.ImmutableSortedSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +28,18 @@ public record ListIndex(List<Section> sections) {
      * @param wholeRows whether the keys of the listing job may repeat; absent before format 13
      */
     public record Section(
-            Selector shape, List<String> key, String tenant, String placing, List<Piece> pieces, List<Piece> accepted,
+            Selector shape,
+            List<String> key,
+            String tenant,
+            String placing,
+            List<Piece> pieces,
+            List<Piece> accepted,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> bounds,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean wholeRows) {
         public Section {
             bounds = List.copyOf(Objects.requireNonNullElse(bounds, List.of()));
         }
+
         public Section with(List<Piece> otherPieces, List<Piece> otherAccepted) {
             return new Section(shape, key, tenant, placing, otherPieces, otherAccepted, bounds, wholeRows);
         }

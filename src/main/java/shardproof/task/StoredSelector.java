@@ -27,7 +27,8 @@ public record StoredSelector(
         String erasure,
         @Nullable String folder,
         @Nullable String sha256,
-        @Nullable ErasedList list, @Nullable Use use) {
+        @Nullable ErasedList list,
+        @Nullable Use use) {
     /** How a task uses the list of a closed erasure, which only finds rows that are back. */
     public enum Use {
         CLOSED,

@@ -50,8 +50,9 @@ class ArchiveListsTest extends OnCsvArchive {
         assertThat(openAfterAudit(old)).isZero();
         Files.move(root.resolve("aside"), root.resolve("arc/three"));
 
-        assertThat(run("release", "--job", "y2024", "--shard", 0, "--json").expect(1).out())
-                .contains(DIFFER);
+        Result gate = run("certificate", next, "--shards", 0, "--out", root.resolve("out"))
+                .expect(1);
+        assertThat(gate.out() + gate.err()).contains(DIFFER);
     }
 
     @ParameterizedTest

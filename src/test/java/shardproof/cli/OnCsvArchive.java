@@ -16,7 +16,8 @@ abstract class OnCsvArchive {
     /** Its source is the folder with its name. {@code columns} are like {@code ws:int}, and the first is the shard column. */
     Path job(String name, String columns, String key, String archive, String more) throws IOException {
         header = columns.replaceAll(":\\w+", "").replace(' ', ',');
-        return write(name + ".yaml", """
+        return write(
+                name + ".yaml", """
                 name: %1$s
                 columns: {%2$s}
                 key: [%3$s]

@@ -1,18 +1,18 @@
 package shardproof.rules.custody;
 
-import shardproof.common.BadInputException;
-import org.jspecify.annotations.Nullable;
-import shardproof.job.SideSettings;
-import shardproof.job.Selection;
-import shardproof.job.Selector;
-import shardproof.job.Job;
 import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.job.Job;
+import shardproof.job.Selection;
+import shardproof.job.Selector;
+import shardproof.job.SideSettings;
 import shardproof.reconcile.Digest;
 
 /** When an erasure is refused, and which obligations it concerns. */
@@ -32,8 +32,9 @@ public final class ErasureRule {
     public static void requireRedactable(
             Selector selector, String job, List<String> key, Job.@Nullable Range range, SideSettings settings) {
         selector.redactedAmong(Selection.unredactable(key, range), settings).ifPresent(column -> {
-            throw new BadInputException("--set cannot change '" + column + "', since it is part of the key or the range under which the job "
-                    + job + " compares or owes these rows");
+            throw new BadInputException("--set cannot change '" + column
+                    + "', since it is part of the key or the range under which the job " + job
+                    + " compares or owes these rows");
         });
     }
 

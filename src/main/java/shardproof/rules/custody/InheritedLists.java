@@ -1,11 +1,11 @@
 package shardproof.rules.custody;
 
 import com.google.common.collect.Maps;
-import java.util.function.Predicate;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import shardproof.task.ErasedList;
@@ -27,8 +27,14 @@ public record InheritedLists(List<Custody> all, Map<String, Home> moving) {
 
     /** A job's copy, with the origins of all rows that lie in these archives by now. Two tables may share a top folder. */
     public Erasure extendedIn(Erasure copy, String job, List<Home> archives) {
-        return extended(copy, job, home -> archives.stream().anyMatch(archive -> archive.folder().equals(home.folder())
-                && Maps.difference(archive.speltOut(), home.speltOut()).entriesDiffering().isEmpty()));
+        return extended(
+                copy,
+                job,
+                home -> archives.stream()
+                        .anyMatch(archive -> archive.folder().equals(home.folder())
+                                && Maps.difference(archive.speltOut(), home.speltOut())
+                                        .entriesDiffering()
+                                        .isEmpty()));
     }
 
     /** The same for whole top folders, as entries before format 13 have it. */

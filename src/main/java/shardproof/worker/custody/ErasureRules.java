@@ -1,7 +1,5 @@
 package shardproof.worker.custody;
 
-import shardproof.job.SideSettings;
-import shardproof.rules.custody.Home;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -23,7 +21,9 @@ import shardproof.common.Sha256;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.job.Selector;
+import shardproof.job.SideSettings;
 import shardproof.reconcile.LeftOutRows;
+import shardproof.rules.custody.Home;
 import shardproof.scan.Eraser;
 import shardproof.scan.Extent;
 import shardproof.scan.RowList;
@@ -49,7 +49,7 @@ final class ErasureRules implements AutoCloseable {
     private final Job layout;
     private final String placing;
     private @Nullable EntryTable table;
- private int added;
+    private int added;
 
     ErasureRules(TaskContext context, Job layout) {
         this.context = context;
@@ -60,7 +60,7 @@ final class ErasureRules implements AutoCloseable {
     /** Reads the indexes of lists, but none of their entries. */
     void add(List<StoredSelector> erasures) throws IOException {
         for (StoredSelector each : erasures) {
- int rank = added++;
+            int rank = added++;
             ErasedList list = each.list();
             if (list != null) {
                 add(each, list, rank);
@@ -116,8 +116,8 @@ final class ErasureRules implements AutoCloseable {
         }
         sections.forEach((rule, section) -> requireNonNull(rules.get(rule).list())
                 .set(
-                        lost.contains(ids.get(rule))
-                                ? _ -> false : entry -> all.has(2 * rule, entry), entry -> all.has(2 * rule + 1, entry),
+                        lost.contains(ids.get(rule)) ? _ -> false : entry -> all.has(2 * rule, entry),
+                        entry -> all.has(2 * rule + 1, entry),
                         tenantsOf(piecesOf(section, shards))));
     }
 
@@ -129,7 +129,7 @@ final class ErasureRules implements AutoCloseable {
     }
 
     private void add(StoredSelector stored, ErasedList list, int rank) throws IOException {
- String erasure = stored.erasure();
+        String erasure = stored.erasure();
         List<ListIndex.Section> all = new ArrayList<>();
         for (String name : list.indexes()) {
             Optional<byte[]> index = find(name);
@@ -147,7 +147,9 @@ final class ErasureRules implements AutoCloseable {
                     && (stored.use() != StoredSelector.Use.BORROWED || shape.isStoredFor(layout))) {
                 var form = new RowList.Form(
                         section.tenant(),
-                        section.bounds().stream().filter(name -> shape.isComparedBy(layout, name)).toList(),
+                        section.bounds().stream()
+                                .filter(name -> shape.isComparedBy(layout, name))
+                                .toList(),
                         section.wholeRows(),
                         section.wholeRows() || layout.keysRepeat());
                 var rows = new RowList(Base64.getDecoder().decode(list.key()), form);

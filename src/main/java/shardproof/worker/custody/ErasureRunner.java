@@ -59,7 +59,7 @@ record ErasureRunner(TaskContext context, TaskStores stores, InputReader reader)
             case ErasureTask.ListSelected task -> new ListRunner(context, stores, reader).run(task);
             case ErasureTask.ListAccepted task -> new ListRunner(context, stores, reader).run(task);
             case ErasureTask.ListUnselected task -> new ListRunner(context, stores, reader).run(task);
- case ErasureTask.StoreList task -> new ListRunner(context, stores, reader).run(task);
+            case ErasureTask.StoreList task -> new ListRunner(context, stores, reader).run(task);
             case ErasureTask.SumTenants task -> sum(task);
             case ErasureTask.MergeTenants task -> merge(task.parts());
             case ErasureTask.StoreTally task -> {
@@ -273,21 +273,18 @@ record ErasureRunner(TaskContext context, TaskStores stores, InputReader reader)
                         .find(addends.base())
                         .map(stored -> Tally.open(stored, keyOf(addends)))
                         .orElse(null);
-        return tally != null
-                        && add(tally, addends, false)
-                        && add(tally, addends, true)
-                ? tally
-                : null;
+        return tally != null && add(tally, addends, false) && add(tally, addends, true) ? tally : null;
     }
 
     private boolean add(Tally tally, ErasureTask.Addends addends, boolean subtract) throws IOException {
- int shard = addends.shard();
- List<Ref> parts = subtract ? addends.minus() : addends.plus();
+        int shard = addends.shard();
+        List<Ref> parts = subtract ? addends.minus() : addends.plus();
         Scratch scratch = stores.scratch();
         scratch.readAhead()
                 .forEach(parts, Ref::indexBytes, part -> scratch.open(part).read(shard, shard), (_, blocks) -> {
                     if (tally.tenants() <= TenantDigests.mostTenants(context.job)) {
-                        blocks.forEach(block -> tally.add(subtract ? SelectedRows.opened(block, keyOf(addends)) : block.content(), subtract));
+                        blocks.forEach(block -> tally.add(
+                                subtract ? SelectedRows.opened(block, keyOf(addends)) : block.content(), subtract));
                     }
                 });
         return tally.tenants() <= TenantDigests.mostTenants(context.job);

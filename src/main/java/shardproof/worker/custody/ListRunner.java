@@ -1,11 +1,5 @@
 package shardproof.worker.custody;
 
-import shardproof.task.StoredSelector;
-import shardproof.format.ReadOptions;
-import shardproof.input.RowSource;
-import java.util.function.Consumer;
-import shardproof.row.Column;
-import shardproof.job.RangeBounds;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -14,15 +8,20 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import shardproof.common.Json;
 import shardproof.format.FileFault;
+import shardproof.format.ReadOptions;
+import shardproof.input.RowSource;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
+import shardproof.job.RangeBounds;
 import shardproof.job.SelectedText;
 import shardproof.job.Selector;
 import shardproof.job.ShardRule;
+import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.scan.Eraser;
 import shardproof.scan.RowList;
@@ -32,6 +31,7 @@ import shardproof.task.ListIndex;
 import shardproof.task.ListedPieces;
 import shardproof.task.ProofTask;
 import shardproof.task.Result;
+import shardproof.task.StoredSelector;
 import shardproof.task.Task;
 import shardproof.worker.read.InputReader;
 import shardproof.worker.runtime.TaskContext;
@@ -55,16 +55,31 @@ record ListRunner(TaskContext context, TaskStores stores, InputReader reader) {
         List<Eraser.Rule> rules = List.of(
                 new Eraser.Rule(shape, new RowList(Base64.getDecoder().decode(task.key()), form)),
                 new Eraser.Rule(selector, null));
-        List<ListIndex.Piece> pieces = list(
-                dataFiles(task.scans()), task.reading(), rules, List.of(), Eraser::listSelected, (_, _) -> true);
+        List<ListIndex.Piece> pieces =
+                list(dataFiles(task.scans()), task.reading(), rules, List.of(), Eraser::listSelected, (_, _) -> true);
         return new ListedPieces(List.of(new ListIndex.Section(
-                shape, key, form.tenant(), ErasedList.placingOf(job), pieces, List.of(), form.bounds(), form.wholeRows())));
+                shape,
+                key,
+                form.tenant(),
+                ErasedList.placingOf(job),
+                pieces,
+                List.of(),
+                form.bounds(),
+                form.wholeRows())));
     }
 
     ListedPieces run(ErasureTask.ListUnselected task) throws IOException {
         var selection = new Eraser.Rule(read(task.selection()), null);
-        return accept(task.list(), task.scans(), (rule, files) -> list(
-                files, task.reading(), List.of(rule, selection), List.of(), Eraser::listUnselected, (_, _) -> true));
+        return accept(
+                task.list(),
+                task.scans(),
+                (rule, files) -> list(
+                        files,
+                        task.reading(),
+                        List.of(rule, selection),
+                        List.of(),
+                        Eraser::listUnselected,
+                        (_, _) -> true));
     }
 
     ListedPieces run(ErasureTask.ListAccepted task) throws IOException {
@@ -75,13 +90,16 @@ record ListRunner(TaskContext context, TaskStores stores, InputReader reader) {
                 .collect(Collectors.toSet());
         RangeBounds own = context.job.rangeBounds();
         RangeBounds range = own == null ? null : new RangeBounds(0, own.from(), own.before());
-        return accept(task.list(), task.scans(), (rule, files) -> list(
-                files,
-                task.reading(),
-                List.of(rule),
-                own == null ? List.of() : List.of(context.job.columns().get(own.column())),
-                (eraser, source, options, sink) -> eraser.listReturned(source, options, range, sink),
-                (row, shard) -> shards.contains(shard) || tenants.contains(row.tenant())));
+        return accept(
+                task.list(),
+                task.scans(),
+                (rule, files) -> list(
+                        files,
+                        task.reading(),
+                        List.of(rule),
+                        own == null ? List.of() : List.of(context.job.columns().get(own.column())),
+                        (eraser, source, options, sink) -> eraser.listReturned(source, options, range, sink),
+                        (row, shard) -> shards.contains(shard) || tenants.contains(row.tenant())));
     }
 
     /** Accepted entries go to each earlier section of their shape, and never to a later one. */
@@ -140,7 +158,9 @@ record ListRunner(TaskContext context, TaskStores stores, InputReader reader) {
         List<ListIndex.Section> found = new ArrayList<>();
         try (var list = new ErasureRules(context, context.job)) {
             list.add(List.of(stored));
-            List<Target> files = dataFiles(scans).stream().filter(file -> list.mayPick(file, 0)).toList();
+            List<Target> files = dataFiles(scans).stream()
+                    .filter(file -> list.mayPick(file, 0))
+                    .toList();
             list.load(files);
             for (var section : list.sections.entrySet()) {
                 List<ListIndex.Piece> accepted = step.accept(list.rules.get(section.getKey()), files);
@@ -167,8 +187,8 @@ record ListRunner(TaskContext context, TaskStores stores, InputReader reader) {
             throws IOException {
         var writer = new PieceWriter(stores.evidence(), context.budgetBytes);
         ShardRule rule = context.rule();
- // A list that is being written has no entry yet, and so rules out no file.
- int from = rules.getFirst().closed() ? 0 : 1;
+        // A list that is being written has no entry yet, and so rules out no file.
+        int from = rules.getFirst().closed() ? 0 : 1;
         try (var scanner = new ReadingScanner(context, context.job, reading);
                 var eraser = new Eraser(rules, first, scanner.options(FileRole.ARCHIVE), context.job)) {
             List<Target> admitted = files.stream()
@@ -176,7 +196,9 @@ record ListRunner(TaskContext context, TaskStores stores, InputReader reader) {
                     .toList();
             new SecondRead(context, stores, reader).readInBlocks(admitted, (file, open, role) -> {
                 try {
-                    step.list(eraser, open.apply(scanner.roleFor(eraser.columns(), role)),
+                    step.list(
+                            eraser,
+                            open.apply(scanner.roleFor(eraser.columns(), role)),
                             scanner.options(FileRole.ARCHIVE),
                             row -> {
                                 int shard = rule.shardOf(

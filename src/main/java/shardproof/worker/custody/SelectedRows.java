@@ -1,15 +1,11 @@
 package shardproof.worker.custody;
 
-import shardproof.reconcile.Tally;
-import shardproof.workstore.Block;
-import shardproof.job.Selection;
-import shardproof.row.Column;
-import java.nio.ByteBuffer;
-import java.util.Base64;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,7 +23,10 @@ import shardproof.format.FileFault;
 import shardproof.input.RowSource;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
+import shardproof.job.Selection;
 import shardproof.reconcile.Digest;
+import shardproof.reconcile.Tally;
+import shardproof.row.Column;
 import shardproof.scan.Eraser;
 import shardproof.scan.RowBatch;
 import shardproof.scan.RowScanner;
@@ -37,6 +36,7 @@ import shardproof.task.StoredSelector;
 import shardproof.worker.runtime.TaskContext;
 import shardproof.worker.scan.Target;
 import shardproof.worker.scan.TenantDigests;
+import shardproof.workstore.Block;
 import shardproof.workstore.Scratch;
 
 /**
@@ -85,7 +85,9 @@ final class SelectedRows implements AutoCloseable {
         wide = new Eraser(erasures.rules, table.columns(), scanner.options(FileRole.ARCHIVE), layout);
         tenants = new TenantDigests(table);
         hashKey = Base64.getDecoder().decode(pick.reading().hashKey());
-        Set<Integer> fixed = Selection.unredactable(table.key(), table.range()).stream().map(Column.names(table.columns())::indexOf).collect(Collectors.toSet());
+        Set<Integer> fixed = Selection.unredactable(table.key(), table.range()).stream()
+                .map(Column.names(table.columns())::indexOf)
+                .collect(Collectors.toSet());
         IntStream.range(0, erasures.rules.size())
                 .filter(rule -> !erasures.rules.get(rule).closed() && wide.redactsAny(rule, fixed))
                 .forEach(moving::add);
@@ -144,7 +146,8 @@ final class SelectedRows implements AutoCloseable {
 
     SelectedSums result(Scratch scratch) throws IOException {
         met.addAll(idsOf(narrow.takingResults(), _ -> true));
- return new SelectedSums(changes, selected, left, erasures.lost, met, exceeded, tenants.storeSealed(scratch, hashKey));
+        return new SelectedSums(
+                changes, selected, left, erasures.lost, met, exceeded, tenants.storeSealed(scratch, hashKey));
     }
 
     @Override

@@ -1,6 +1,5 @@
 package shardproof.worker.scan;
 
-import java.util.function.Function;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import shardproof.job.Job;
 import shardproof.job.ShardScheme;
 import shardproof.reconcile.Digest;
@@ -70,11 +70,14 @@ public final class TenantDigests {
         return store(byShard, crowded, scratch, tally -> tally.seal(hashKey));
     }
 
-    public static TenantSums store(SortedMap<Integer, Tally> byShard, Set<Integer> crowded, Scratch scratch) throws IOException {
+    public static TenantSums store(SortedMap<Integer, Tally> byShard, Set<Integer> crowded, Scratch scratch)
+            throws IOException {
         return store(byShard, crowded, scratch, Tally::bytes);
     }
 
-    private static TenantSums store(SortedMap<Integer, Tally> byShard, Set<Integer> crowded, Scratch scratch, Function<Tally, byte[]> form) throws IOException {
+    private static TenantSums store(
+            SortedMap<Integer, Tally> byShard, Set<Integer> crowded, Scratch scratch, Function<Tally, byte[]> form)
+            throws IOException {
         List<Block> blocks = new ArrayList<>();
         byShard.forEach((shard, tally) -> blocks.add(new Block(shard, ByteBuffer.wrap(form.apply(tally)))));
         return new TenantSums(blocks.isEmpty() ? List.of() : List.of(scratch.put(blocks)), crowded);

@@ -11,8 +11,10 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ import shardproof.common.Refusal;
 import shardproof.control.custody.erase.TenantAudit;
 import shardproof.control.custody.proof.ArchiveProofs;
 import shardproof.control.custody.proof.ExpiryDates;
+import shardproof.control.custody.proof.ListCheck;
 import shardproof.control.custody.proof.ScannedArchive;
 import shardproof.control.custody.proof.UndoubtedHeirs;
 import shardproof.control.custody.release.ArchiveExpiry;
@@ -35,6 +38,7 @@ import shardproof.rules.ReleaseRule;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.DoubtfulAct;
 import shardproof.rules.custody.Lifetime;
+import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.OwedRows;
 import shardproof.rules.custody.Proofs;
 import shardproof.rules.custody.SharedCopyRule;
@@ -47,6 +51,7 @@ final class Examination {
     private final Map<Integer, ArchiveProofs.Found> found;
     private final Map<Integer, ReleaseRule.Expiring> expiring = new HashMap<>();
     private final Map<Integer, Refusal> aliases = new HashMap<>();
+    private final Set<Integer> returned = new HashSet<>();
     private final SharedCopyRule sharedCopies;
     private List<DoubtfulAct> doubtful = List.of();
     private @Nullable String untold;
@@ -72,6 +77,7 @@ final class Examination {
             throw new TaskFailedException(Result.Refused.of(Judge.NOT_COVERED));
         }
         var examined = new Examination(sides, proofs, await(proofs.search(shards)));
+        examined.findReturns();
         examined.askExpiry(store, mayRepeat);
         examined.findAliases();
         examined.countTenants();
@@ -93,7 +99,9 @@ final class Examination {
     }
 
     OwedRows rows(int shard) {
-        return requireNonNull(found.get(shard)).rows();
+        return requireNonNull(found.get(shard))
+                .rows()
+                .atBest(returned.contains(shard) ? OwedRows.Erased.BACK : OwedRows.Erased.GONE);
     }
 
     ReleaseRule.@Nullable Expiring expiring(int shard) {
@@ -133,6 +141,21 @@ final class Examination {
         return Proofs.all(
                         found.values().stream().map(ArchiveProofs.Found::proofs).toList())
                 .withoutHomes();
+    }
+
+    /** The lists decide whether an erased row is back, even where a record has just the shard's rows. */
+    private void findReturns() {
+        List<Integer> passing = found.values().stream()
+                .map(ArchiveProofs.Found::rows)
+                .filter(rows -> rows.archiveRows() != null && rows.whole() != null && !rows.differs())
+                .map(OwedRows::shard)
+                .toList();
+        await(new ListCheck(sides, proofs.archive(), OpenErasures.of(custody())).listedReturns(passing))
+                .forEach((shard, erased) -> {
+                    if (erased == OwedRows.Erased.BACK) {
+                        returned.add(shard);
+                    }
+                });
     }
 
     private void countTenants() {

@@ -1,11 +1,11 @@
 package shardproof.control.custody.erase;
 
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 import static shardproof.control.runtime.Procedures.await;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +58,8 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
             var lists = new RowLists(scanned);
             ErasedList own = await(lists.of(stored, key));
             // Otherwise a row's identity has all that selects it.
-            if (!Collections.disjoint(selector.selection().selectsBy(), selector.selection().redacted())) {
+            if (!Collections.disjoint(
+                    selector.selection().selectsBy(), selector.selection().redacted())) {
                 own = await(lists.sparing(own, stored));
             }
             if (Set.copyOf(selector.folders().values()).size() > 1
@@ -160,7 +161,11 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                 .filter(owed -> !total.found.contains(owed.id()))
                 .toList();
         open.forEach(owed -> ErasureRule.requireRedactable(
-                selector.in(scanned.job().job()), owed.job(), owed.terms().key(), owed.terms().range(), owed.home().settings()));
+                selector.in(scanned.job().job()),
+                owed.job(),
+                owed.terms().key(),
+                owed.terms().range(),
+                owed.home().settings()));
         ErasedRows.Found found = await(rows.find(open));
         await(rows.subtract(found.records(), stored));
         SelectedSums pending = await(rows.pending());

@@ -48,7 +48,9 @@ record ErasureLog(Session session) {
                 .thenCompose(staged -> session.offLoop(() -> new StoredSelector(
                         erasure,
                         folder,
-                        scratch(folder).putWhole(Json.bytes(selector)).sha256(), null, null)));
+                        scratch(folder).putWhole(Json.bytes(selector)).sha256(),
+                        null,
+                        null)));
     }
 
     /** Empty if it is lost. It reaches the work store. */

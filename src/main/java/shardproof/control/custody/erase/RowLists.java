@@ -1,38 +1,38 @@
 package shardproof.control.custody.erase;
 
-import shardproof.row.Column;
-import java.util.Collections;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import shardproof.rules.custody.Obligation;
-import shardproof.rules.Terms;
-import shardproof.ledger.Ledger;
-import shardproof.rules.custody.Home;
-import shardproof.job.Job;
-import shardproof.control.custody.proof.ArchiveLists;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Multimaps;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import shardproof.control.custody.proof.ArchiveLists;
 import shardproof.control.custody.proof.ScannedArchive;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
+import shardproof.job.Job;
 import shardproof.ledger.ErasureCommand;
 import shardproof.ledger.JobState;
+import shardproof.ledger.Ledger;
+import shardproof.row.Column;
+import shardproof.rules.Terms;
 import shardproof.rules.custody.ClosedLists;
 import shardproof.rules.custody.Erasure;
+import shardproof.rules.custody.Home;
 import shardproof.rules.custody.MoveRule;
+import shardproof.rules.custody.Obligation;
 import shardproof.task.ErasedList;
 import shardproof.task.ErasureTask;
 import shardproof.task.ListIndex;
@@ -48,7 +48,8 @@ record RowLists(ScannedArchive scanned) {
     /** Lists the rows that a selection picks in the scanned archive. */
     CompletableFuture<ErasedList> of(StoredSelector selection, String key) {
         List<String> ranges = rangeColumns();
-        return inBatches(scans -> new ErasureTask.ListSelected(scans, scanned.search().scanned(), selection, key, ranges))
+        return inBatches(scans ->
+                        new ErasureTask.ListSelected(scans, scanned.search().scanned(), selection, key, ranges))
                 .thenCompose(sections -> {
                     Map<Integer, Long> rows = new TreeMap<>();
                     new ListIndex(sections)
@@ -69,7 +70,8 @@ record RowLists(ScannedArchive scanned) {
         StoredSelector listed = StoredSelector.ofList(selection.erasure(), list).as(StoredSelector.Use.CLOSED);
         return rangeColumns().isEmpty() && !scanned.job().job().keysRepeat()
                 ? completedFuture(list)
-                : inBatches(scans -> new ErasureTask.ListUnselected(scans, scanned.search().scanned(), listed, selection))
+                : inBatches(scans -> new ErasureTask.ListUnselected(
+                                scans, scanned.search().scanned(), listed, selection))
                         .thenCompose(others -> others.isEmpty()
                                 ? completedFuture(list)
                                 : store(list.indexes(), others).thenApply(list::withIndex));
@@ -78,7 +80,12 @@ record RowLists(ScannedArchive scanned) {
     /** Takes the rows of some shards or tenants that are back out of the archive's closed lists. */
     CompletableFuture<List<ClosedLists.Replacement>> accepting(List<Integer> shards, List<String> tenants) {
         return Futures.each(
-                        ArchiveLists.of(scanned.session().ledger, scanned.job(), scanned.open().custody()).all().stream()
+                        ArchiveLists.of(
+                                        scanned.session().ledger,
+                                        scanned.job(),
+                                        scanned.open().custody())
+                                .all()
+                                .stream()
                                 .filter(list -> !tenants.isEmpty()
                                         || shards.stream()
                                                 .anyMatch(shard -> list.concerns(

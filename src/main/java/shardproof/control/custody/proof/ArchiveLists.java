@@ -1,6 +1,5 @@
 package shardproof.control.custody.proof;
 
-import shardproof.rules.custody.Act;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -8,15 +7,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import shardproof.job.Locations;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
+import shardproof.rules.custody.Act;
 import shardproof.rules.custody.ClosedLists;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Overlap;
 import shardproof.rules.custody.ProofRule;
-import shardproof.job.Locations;
 import shardproof.task.StoredSelector;
 
 /**
@@ -73,9 +73,8 @@ public record ArchiveLists(List<StoredSelector> all, boolean shared) {
             List<JobState> earlier =
                     rest.stream().filter(other -> isAmong(other, folders)).toList();
             earlier.forEach(other -> folders.addAll(releasedSources(other.custody())));
-            grown = rest.removeIf(other -> earlier.stream().anyMatch(each -> each.job()
-                    .name()
-                    .equals(other.job().name())));
+            grown = rest.removeIf(other -> earlier.stream()
+                    .anyMatch(each -> each.job().name().equals(other.job().name())));
         }
         return folders;
     }
@@ -107,8 +106,9 @@ public record ArchiveLists(List<StoredSelector> all, boolean shared) {
     private static Stream<StoredSelector> unknownTo(Custody own, Custody keeper) {
         Set<String> known = own.actIds();
         ClosedLists lists = keeper.closedLists();
-        boolean mayHideOthers =
-                lists.revision() > 0 && keeper.actIds().stream().anyMatch(id -> !known.contains(id) && !lists.has(id) && mayBeClosed(keeper, id));
+        boolean mayHideOthers = lists.revision() > 0
+                && keeper.actIds().stream()
+                        .anyMatch(id -> !known.contains(id) && !lists.has(id) && mayBeClosed(keeper, id));
         Set<String> keys = new HashSet<>();
         List<StoredSelector> unknown = new ArrayList<>();
         for (StoredSelector list : listsOf(keeper).toList()) {

@@ -1,11 +1,11 @@
 package shardproof.control.custody.proof;
 
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Streams;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -230,8 +230,11 @@ public final class ErasedRows {
         Optional<Provable> known = Streams.findLast(
                 ProofRule.ownLine(custody, record).stream().filter(each -> rest.equals(each.digest())));
         // What a redaction has made of one row may equal another that a list has, and no erasure takes twice.
-        boolean again = !Collections.disjoint(Remainder.of(record).erasures(), selected.changeOf(record.shard()).by());
-        return known.isPresent() || again ? completedFuture(known)
+        boolean again = !Collections.disjoint(
+                Remainder.of(record).erasures(),
+                selected.changeOf(record.shard()).by());
+        return known.isPresent() || again
+                ? completedFuture(known)
                 : sums.afterAll(Remainder.of(record), record.shard(), pick)
                         .thenApply(resting -> ErasureRule.contradicts(custody, record, rest, resting)
                                 ? Optional.empty()

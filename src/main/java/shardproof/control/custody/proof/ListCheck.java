@@ -1,8 +1,5 @@
 package shardproof.control.custody.proof;
 
-import shardproof.rules.custody.Erasure;
-import shardproof.rules.custody.Custody;
-import shardproof.ledger.Ledger;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -15,6 +12,9 @@ import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.scans.ScanStage;
 import shardproof.ledger.JobState;
+import shardproof.ledger.Ledger;
+import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.OwedRows;
@@ -27,24 +27,26 @@ public final class ListCheck {
     private final JobState job;
     private final OpenErasures open;
     private final ErasedRows rows;
- private final ArchiveLists closedLists;
+    private final ArchiveLists closedLists;
 
     public ListCheck(ScanStage sides, ScanStage.Archive archive, OpenErasures open) {
         this.open = open;
         job = sides.listing().state();
         rows = new ErasedRows(sides, archive, open);
- closedLists = ArchiveLists.of(sides.session().ledger, job, open.custody());
+        closedLists = ArchiveLists.of(sides.session().ledger, job, open.custody());
     }
 
     /** Those of the shards of which a list may have a row, or would have if it had been made. */
     public static List<Integer> concerned(Ledger ledger, JobState job, List<Integer> shards) {
         Custody custody = job.custody();
         List<StoredSelector> lists = Stream.concat(
-                        OpenErasures.of(custody).selectors().stream(), ArchiveLists.of(ledger, job, custody).all().stream())
+                        OpenErasures.of(custody).selectors().stream(),
+                        ArchiveLists.of(ledger, job, custody).all().stream())
                 .toList();
         return shards.stream()
-                .filter(shard -> !new UnlistedRows(custody).idsIn(job.job(), shard).isEmpty()
-                        || lists.stream().anyMatch(each -> each.concerns(job.job(), shard)))
+                .filter(shard ->
+                        !new UnlistedRows(custody).idsIn(job.job(), shard).isEmpty()
+                                || lists.stream().anyMatch(each -> each.concerns(job.job(), shard)))
                 .toList();
     }
 
@@ -100,7 +102,9 @@ public final class ListCheck {
     }
 
     private boolean isAnyBack(int shard, SelectedSums found) {
-        return closedLists.all().stream().map(StoredSelector::erasure).anyMatch(found.changeOf(shard).by()::contains);
+        return closedLists.all().stream()
+                .map(StoredSelector::erasure)
+                .anyMatch(found.changeOf(shard).by()::contains);
     }
 
     private List<String> unlistedIn(int shard) {
@@ -108,6 +112,9 @@ public final class ListCheck {
     }
 
     private Stream<String> lostIn(int shard, SelectedSums closed) {
-        return closedLists.in(job, List.of(shard)).stream().map(StoredSelector::erasure).distinct().filter(closed.lost()::contains);
+        return closedLists.in(job, List.of(shard)).stream()
+                .map(StoredSelector::erasure)
+                .distinct()
+                .filter(closed.lost()::contains);
     }
 }

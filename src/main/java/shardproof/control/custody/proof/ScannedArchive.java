@@ -1,6 +1,5 @@
 package shardproof.control.custody.proof;
 
-import shardproof.rules.custody.OwedRows;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static shardproof.control.runtime.Procedures.await;
 
@@ -26,6 +25,7 @@ import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
+import shardproof.rules.custody.OwedRows;
 import shardproof.task.Result;
 import shardproof.task.SelectedSums;
 
@@ -56,16 +56,19 @@ public record ScannedArchive(ScanStage sides, ScanStage.Archive archive, OpenEra
         List<Integer> unchecked = uncheckedAmong(session, added);
         return !session.ledger.hasOpenErasures() && unchecked.isEmpty()
                 ? completedFuture(List.of())
-                : scan(session, listing).thenCompose(own -> own.requireNoneBack(unchecked).thenCompose(clean -> own.reached(moving))).thenCompose(scanned -> {
-                    if (scanned.open.all().isEmpty()) {
-                        return completedFuture(List.of());
-                    }
-                    ErasedRows rows = scanned.search(scanned.open.custody().plus(added));
-                    return scanned.watch(rows.pending()
-                                    .thenAccept(pending -> scanned.requireLists(added, pending))
-                                    .thenCompose(listed -> rows.find(added)))
-                            .thenApply(found -> Lists.transform(rows.made(), ErasedRows.Made::remainder));
-                });
+                : scan(session, listing)
+                        .thenCompose(own -> own.requireNoneBack(unchecked).thenCompose(clean -> own.reached(moving)))
+                        .thenCompose(scanned -> {
+                            if (scanned.open.all().isEmpty()) {
+                                return completedFuture(List.of());
+                            }
+                            ErasedRows rows =
+                                    scanned.search(scanned.open.custody().plus(added));
+                            return scanned.watch(rows.pending()
+                                            .thenAccept(pending -> scanned.requireLists(added, pending))
+                                            .thenCompose(listed -> rows.find(added)))
+                                    .thenApply(found -> Lists.transform(rows.made(), ErasedRows.Made::remainder));
+                        });
     }
 
     /** For an archive that a round has scanned, with only the erasures that its job keeps. */
@@ -132,18 +135,20 @@ public record ScannedArchive(ScanStage sides, ScanStage.Archive archive, OpenEra
         Custody custody = job.custody();
         ArchiveLists lists = ArchiveLists.of(session.ledger, job, custody);
         return added.stream()
-                .filter(each -> lists.shared() && !lists.in(job, List.of(each.shard())).isEmpty())
+                .filter(each ->
+                        lists.shared() && !lists.in(job, List.of(each.shard())).isEmpty())
                 .filter(each -> custody.open(each.shard()).stream().noneMatch(each::hasRowsOf))
                 .map(Obligation::shard)
                 .toList();
     }
 
     private CompletableFuture<Void> requireNoneBack(List<Integer> shards) {
-        return watch(new ListCheck(sides, archive, open).listedReturns(shards)).thenAccept(found -> found.forEach((shard, erased) -> {
-            if (erased == OwedRows.Erased.BACK) {
-                throw TaskFailedException.finding(ErasureRule.ofReturnedRows(shard));
-            }
-        }));
+        return watch(new ListCheck(sides, archive, open).listedReturns(shards))
+                .thenAccept(found -> found.forEach((shard, erased) -> {
+                    if (erased == OwedRows.Erased.BACK) {
+                        throw TaskFailedException.finding(ErasureRule.ofReturnedRows(shard));
+                    }
+                }));
     }
 
     /** Rows that pass the gate for the first time would stay owed, if a lost list has them. */
