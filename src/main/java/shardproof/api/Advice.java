@@ -54,7 +54,12 @@ public record Advice(
                     Level.ALARM,
                     "Released rows were not found in the archive",
                     "Their source may be gone. " + KEEP_ARCHIVE,
-                    ShardStatus::lacksReleasedRows),
+                    shard -> shard.lacksReleasedRows() && !shard.owesRemainder()),
+            new Rule(
+                    Level.ALARM,
+                    "The archive does not hold exactly the rows that are owed since an erase",
+                    "Released rows may be missing, or lost ones may be back. " + KEEP_ARCHIVE,
+                    shard -> shard.lacksReleasedRows() && shard.owesRemainder()),
             new Rule(
                     Level.ALARM,
                     "An alarm stands",

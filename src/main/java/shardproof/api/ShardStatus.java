@@ -100,6 +100,11 @@ public record ShardStatus(
         return obligations.stream().anyMatch(each -> each.kind.equals("release") && each.state.equals("unproved"));
     }
 
+    /** Whether an erase has changed what the archive owes, so that too many rows fail a proof as too few do. */
+    public boolean owesRemainder() {
+        return obligations.stream().anyMatch(each -> each.rowsAfterErasures != null);
+    }
+
     public ShardStatus withObligations(List<Owed> owed) {
         return copy(side, path, owed, damaged, alarms);
     }

@@ -133,7 +133,9 @@ public record StatusReport(Job job, JobStatus status) {
         parts.add(shard.voided() == null ? totalsByColumn(shard) : "");
         parts.add(
                 shard.lacksReleasedRows() && shard.verdict() != Verdict.MISMATCH
-                        ? "released rows were not found in the archive, and may be LOST"
+                        ? shard.owesRemainder()
+                                ? "the archive does not hold exactly the owed rows, and some may be LOST"
+                                : "released rows were not found in the archive, and may be LOST"
                         : "");
         parts.add(Objects.requireNonNullElse(shard.reason(), ""));
         return parts.stream().filter(part -> !part.isEmpty()).collect(joining("; "));

@@ -141,7 +141,7 @@ public final class AuditRule {
                 new Refusal(
                         Objects.requireNonNull(finding.code()),
                         "these files " + (rows.erased() == OwedRows.Erased.BACK ? "hold" : "may hold")
-                                + " rows from before an erase, as an earlier backup does, which needs no act. Only if the archive has moved here for good from "
+                                + " rows from before an erase, as an earlier backup does. That needs no act, but keep these files if any row was lost. Only if the archive has moved here for good from "
                                 + home + ", verify with this job file and audit again"));
     }
 
@@ -189,13 +189,14 @@ public final class AuditRule {
                         + ActAdvice.retire(release.id()));
     }
 
-    /** Another job or a later act may owe the rows that are back, and only a new erasure looks at all of those. */
+    /** No digest tells lost rows that were put back from erased ones, so only the erasure's own selection may free any again. */
     public static Refusal asBeforeAnErase(int shard) {
         return new Refusal(
                 Code.RELEASED_ROWS_DIFFER,
-                "the archive holds the rows from before an erase, and another obligation may owe them by now."
-                        + " Put back any row that has come since, run " + ActAdvice.accept(List.of(shard))
-                        + ", and announce a new erasure before you delete them again");
+                "rows that an erase has given up are back in the archive. Keep every row, since one that had been lost has no other copy,"
+                        + " and another obligation may owe any by now. Put back any row that has come since, and run "
+                        + ActAdvice.accept(List.of(shard))
+                        + ". All of them are then owed, unless you announce an erasure that selects some");
     }
 
     /** Null unless the ledger may have lost an obligation of the shard, or never had its digest. */

@@ -378,7 +378,7 @@ final class TopUpStage {
                         : String.join(", ", keys)
                                 + ", so add any missing row to the archive, but overwrite none, since a released row may have the same key"
                                 + (AdviceRule.hasErased(job.custody())
-                                        ? "; if a row was erased on purpose, erase it in the export too"
+                                        ? "; add none that was erased on purpose, which belongs in no export"
                                         : ""));
     }
 }
