@@ -312,6 +312,69 @@ class GuardedDeletionTest {
                 .isEqualTo(left);
     }
 
+    /** SeaweedFS lists objects in UTC, and versions in its machine's time zone. */
+    @ParameterizedTest
+    @CsvSource({"-5, -05:00, write_again, stopped a", "5.5, +05:30, true, ''"})
+    void theStoresTimeZoneChangesNothing(String hours, String zone, String before, String left) throws Exception {
+        assertThat(leftOfVersionedBucket("""
+                        [[ $2 != delete-objects ]] || %s
+                        [[ $2 == list-object-versions ]] || { command aws "$@"; return; }
+                        command aws "$@" | jq '(.. | .LastModified? // empty) |=
+                          (.[:19] + "Z" | fromdate + %s * 3600 | todate[:19]) + (.[19:] | rtrimstr("+00:00")) + "%s"'
+                        """.formatted(before, hours, zone))).isEqualTo(left);
+    }
+
+    /** An error that passes is outwaited. One that lasts is no success, since a late file may then be hidden. */
+    @ParameterizedTest
+    @CsvSource({
+        "write_again, SlowDown, mkdir throttled, stopped a",
+        "true, SlowDown, mkdir throttled, ''",
+        "write_again, AccessDenied, true, stopped"
+    })
+    void versionsThatCannotBeListedAreNotTakenForAbsent(String before, String code, String when, String left)
+            throws Exception {
+        assertThat(leftOfVersionedBucket("""
+                        [[ $2 != delete-objects ]] || %s
+                        if [[ $2 == list-object-versions ]] && %s 2> /dev/null; then
+                          echo "An error occurred (%s)" >&2; return 254
+                        fi
+                        command aws "$@"
+                        """.formatted(before, when, code))).isEqualTo(left);
+    }
+
+    /** After the first answer, the wrapper rejects a request that has lost its condition of time. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "echo 'An error occurred (SlowDown)' >&2; return 254",
+                "jq '{Errors: [.Delete.Objects[] | {Key, Code: \"InternalError\"}]}' \"$lane/request\""
+            })
+    void aPassingErrorCostsNeitherTheDeletionNorItsCondition(String answer) throws Exception {
+        assertThat(leftOfVersionedBucket("""
+                        if [[ $2 == delete-objects ]] && mkdir failed 2> /dev/null; then %s; return; fi
+                        [[ $2 != delete-objects ]] || grep -q LastModifiedTime "$lane/request" || return 254
+                        command aws "$@"
+                        """.formatted(answer))).isEmpty();
+    }
+
+    @Test
+    void aLargeFileFromBeforeTheVersioningIsDeleted() throws Exception {
+        Map<String, String> environment = environmentOf(Server.SEAWEED_FS);
+        assertThat(Manual.bash(BUCKET + """
+                        head -c 10000000 /dev/zero > large
+                        put --upload-file large "$AWS_ENDPOINT_URL/$bucket/source/large"
+                        NAME=a
+                        """ + VERSIONING + TWO_OBJECTS + """
+                        grep -c large list
+                        delete-released list
+                        aws s3api head-object --bucket "$bucket" --key source/large 2>&1 | grep -o 404 || true
+                        """, root, environment)
+                        .expect(0)
+                        .out()
+                        .lines())
+                .containsExactly("1", "404");
+    }
+
     /** Two shards share each kind of batch, and three pages of another's files lie between theirs. */
     @ParameterizedTest
     @EnumSource(names = {"MINIO", "SEAWEED_FS"})
@@ -342,6 +405,14 @@ class GuardedDeletionTest {
                         .out()
                         .lines())
                 .containsExactly("1");
+    }
+
+    /** Deletes two objects through a wrapper of the CLI with this body. */
+    private String leftOfVersionedBucket(String wrapper) throws Exception {
+        Map<String, String> environment = environmentOf(Server.MINIO);
+        environment.put("NAME", "a");
+        String script = BUCKET + VERSIONING + TWO_OBJECTS + "aws() {\n" + wrapper + "}\n" + DELETE_AND_SHOW;
+        return Manual.bash(script, root, environment).expect(0).out().strip().replace('\n', ' ');
     }
 
     /** Writes a data set, and gives the command that enters its folder. */

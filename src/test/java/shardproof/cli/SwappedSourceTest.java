@@ -94,7 +94,7 @@ class SwappedSourceTest {
                         export TMPDIR=$PWD
                         sha256sum() {
                           kill -%s $$
-                          while compgen -G "$TMPDIR/tmp.*/go" > /dev/null && kill -0 $$; do sleep 0.1; done
+                          while kill -0 $$ && ! read -rt 0 -u 6; do sleep 0.1; done
                           command sha256sum
                         }
                         export -f sha256sum
@@ -126,12 +126,7 @@ class SwappedSourceTest {
                 mkdir source
                 for number in {1..250}; do echo "$number" > "source/$number"; done
                 for number in {1..250..10}; do ln "source/$number" "source/twin $number"; done
-                read -r root point < <(findmnt -nr -o FSROOT,TARGET -T source | tail -n 1)
-                folder="$(stat -c '%d %i' source) ${root%/}${PWD#"${point%/}"}/source/"
-                for file in "$PWD"/source/*; do
-                  printf '{"path": "%s", "sha256": "%.64s", "fileId": "%s", "folderId": "%s"}\\n' \\
-                    "$file" "$(sha256sum < "$file")" "$(LC_ALL=C stat -c '%i %.9Z' "$file")" "$folder"
-                done > list
+                """ + LastMomentWriteTest.LIST + """
                 delete-released list
                 rmdir source
                 """;
