@@ -64,11 +64,13 @@ final class MembersService implements Service {
     }
 
     private CompletableFuture<MemberChanges.View> answer(Caller caller, Request.OfMembers<?> any) {
+        // A change may wait for its turn, and outlasts the service that a revocation closes.
+        var by = new Caller(caller.name(), () -> caller.left().getAsBoolean() || isRevoked.test(caller.name()));
         return switch (any) {
             case Request.ListMembers _ -> changes.get().view();
             case Request.AddMember(String name, String address) ->
-                changes.get().add(name, Member.of(name, address).log().toString(), caller.name());
-            case Request.RemoveMember(String name) -> changes.get().remove(name, caller.name());
+                changes.get().add(name, Member.of(name, address).log().toString(), by);
+            case Request.RemoveMember(String name) -> changes.get().remove(name, by);
         };
     }
 

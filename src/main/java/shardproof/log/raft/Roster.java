@@ -139,8 +139,11 @@ public record Roster(
                 ended.subList(Math.max(0, ended.size() - PAST_CHANGES), ended.size()));
     }
 
-    /** What a recovery begins that epoch with, which undoes any change under way. Null if the founders will do. */
-    public @Nullable Roster recovered(long inEpoch) {
-        return followsAChange() ? ending(members, inEpoch, RECOVERED) : null;
+    /**
+     * What a recovery from one node's log begins that epoch with. It undoes any change under way, but completes that node's
+     * own addition, since only a member can pass its log on. Null if the founders will do.
+     */
+    public @Nullable Roster recovered(long inEpoch, String from) {
+        return followsAChange() ? ending(members.containsKey(from) ? members : addresses(), inEpoch, RECOVERED) : null;
     }
 }

@@ -20,7 +20,7 @@ import shardproof.log.raft.Roster;
 /**
  * What a closed node may conclude from its peers' states and the work store's marks. These are pure functions. They are
  * sound while at most a minority of the disks lack something that they acknowledged, and they detect what they can of
- * anything worse. model/admission.pml checks them.
+ * anything worse. model/admission.pml checks them, and model/founding.pml the beginning of an epoch.
  */
 public final class Admission {
     private static final String RECOVER = "start the control node with the newest log with --recover.";
@@ -139,6 +139,14 @@ public final class Admission {
                 .map(node -> new Floor(node.term(), past.apply(node)))
                 .reduce(Floor::max)
                 .orElseThrow();
+        // Those that join a recovery set their own logs aside, and the marks of its epoch begin only once it has a
+        // leader.
+        if (!floor.last().reaches(own.epoch().base())) {
+            return waitFor(
+                    absent,
+                    "No running control node holds the log that the last recovery began from, although one that joined it may"
+                            + " have an earlier log in a folder set-aside-epoch-*");
+        }
         List<String> blank = heard.stream()
                 .filter(node -> !node.joined())
                 .map(PeerState::name)
@@ -311,7 +319,7 @@ public final class Admission {
                 .filter(Objects::nonNull)
                 .reduce(marks.latestEpoch(), Math::max);
         return new BeginEpoch(
-                new Epoch(latest + 1, UUID.randomUUID(), cause, own.last(), roster.recovered(latest + 1)));
+                new Epoch(latest + 1, UUID.randomUUID(), cause, own.last(), roster.recovered(latest + 1, own.name())));
     }
 
     /**

@@ -72,8 +72,10 @@ final class AdmissionSeeker {
         Optional<Admission.Wait> superseded = Admission.superseded(current.state(), marks.recent(), recover);
         Optional<String> distrust = config.revoked().distrust();
         if (distrust.isPresent()) {
-            return superseded.orElseGet(
-                    () -> new Admission.Wait(early ? LOOKING : peers.refusals() + distrust.get(), false));
+            // An empty disk is of no epoch, and may belong to the latest.
+            return superseded
+                    .filter(_ -> current.state().hasEntries())
+                    .orElseGet(() -> new Admission.Wait(early ? LOOKING : peers.refusals() + distrust.get(), false));
         }
         inheritDoubt(first);
         owed = null;

@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import shardproof.api.Caller;
 import shardproof.common.BadInputException;
 import shardproof.log.NotLeaderException;
 import shardproof.log.raft.Membership;
@@ -42,7 +43,8 @@ import shardproof.log.raft.admission.Peers;
  *   <li>Once that is settled, a roster gives the outcome. If the leader dies, its successor takes this step.
  * </ol>
  *
- * <p>A change that has been made already succeeds at once, so a request can be repeated at the next leader.
+ * <p>A change that has been made already succeeds at once, so a request can be repeated at the next leader. A change
+ * is dropped if its caller leaves before the second step.
  */
 public final class MemberChanges {
     public static final int MOST_MEMBERS = 7;
@@ -92,17 +94,17 @@ public final class MemberChanges {
     }
 
     /** Fails with a {@link BadInputException} if the node was not added, and otherwise only as the log does. */
-    public CompletableFuture<View> add(String node, String address, String by) {
+    public CompletableFuture<View> add(String node, String address, Caller by) {
         return add(node, address, by, PATIENCE);
     }
 
     @VisibleForTesting
-    CompletableFuture<View> add(String node, String address, String by, Duration patience) {
+    CompletableFuture<View> add(String node, String address, Caller by, Duration patience) {
         return inTurn(() -> join(node, address, by, patience)).thenCompose(_ -> view());
     }
 
     /** The same. A leader that is to go hands over and fails, so that its successor removes it. */
-    public CompletableFuture<View> remove(String node, String by) {
+    public CompletableFuture<View> remove(String node, Caller by) {
         return inTurn(() -> leave(node, by)).thenCompose(_ -> view());
     }
 
@@ -131,7 +133,8 @@ public final class MemberChanges {
                 work -> Thread.ofPlatform().name("log-members").daemon().start(work));
     }
 
-    private void join(String node, String address, String by, Duration patience) {
+    private void join(String node, String address, Caller by, Duration patience) {
+        by.requireWaiting();
         Roster roster = membership.roster();
         if (address.equals(roster.members().get(node))
                 || address.equals(membership.addresses().get(node))) {
@@ -141,10 +144,13 @@ public final class MemberChanges {
         refuse(refused, objectionToAdding(roster, node, address));
         membership.invite(node, address);
         peers.hangUp(node);
-        await(refused, patience, () -> obstacleOf(refused, node, address));
+        await(refused, patience, () -> {
+            by.requireWaiting();
+            return obstacleOf(refused, node, address);
+        });
         var change = change(node, address, by);
         requireMajorities(refused, change);
-        carryOut(refused, change);
+        carryOut(refused, change, by);
     }
 
     private Optional<String> objectionToAdding(Roster roster, String node, String address) {
@@ -182,7 +188,8 @@ public final class MemberChanges {
                         "the work store does not show its high-water mark. Check that it can write to the same store");
     }
 
-    private void leave(String node, String by) {
+    private void leave(String node, Caller by) {
+        by.requireWaiting();
         Roster roster = membership.roster();
         if (roster.removed().contains(node)) {
             return;
@@ -205,7 +212,7 @@ public final class MemberChanges {
             current.remove(name);
             handOver(current);
         }
-        carryOut(refused, change);
+        carryOut(refused, change, by);
     }
 
     private void handOver(List<String> successors) {
@@ -237,8 +244,9 @@ public final class MemberChanges {
         return current;
     }
 
-    private void carryOut(String refused, Roster.Change change) {
+    private void carryOut(String refused, Roster.Change change, Caller by) {
         Roster next = membership.roster().beginning(change, replica.epoch().number(), log.settleBarrier(PATIENCE));
+        by.requireWaiting();
         try {
             marks.publish(next);
         } catch (IOException e) {
@@ -331,9 +339,13 @@ public final class MemberChanges {
         Uninterruptibles.sleepUninterruptibly(POLL);
     }
 
-    private static Roster.Change change(String node, @Nullable String address, String by) {
+    private static Roster.Change change(String node, @Nullable String address, Caller by) {
         return new Roster.Change(
-                node, address, by, Instant.now().truncatedTo(ChronoUnit.SECONDS).toString(), false);
+                node,
+                address,
+                by.name(),
+                Instant.now().truncatedTo(ChronoUnit.SECONDS).toString(),
+                false);
     }
 
     private static void refuse(String refused, Optional<String> reason) {

@@ -174,7 +174,7 @@ final class TermLog implements Log, AutoCloseable {
         } catch (NotLeaderException e) {
             // Only an append that waits would ever end the stall, and such a one reports it again at once.
             stalled = false;
-            throw replica.ratis().leads(term)
+            throw waited.elapsed().compareTo(patience) >= 0 && replica.ratis().leads(term)
                     ? new UnavailableException("the members cannot change while " + NO_MARK)
                     : e;
         }

@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import shardproof.log.raft.Epoch;
 import shardproof.log.raft.Position;
+import shardproof.log.raft.Quorum;
 import shardproof.log.raft.Recovery;
 import shardproof.log.raft.Roster;
 
@@ -74,6 +76,22 @@ class RecoveryRuleTest {
         assertThat(recover(List.of(B, report("c", LATER)), Marks.NONE, "c")).isEqualTo(new Admission.Yield("c"));
     }
 
+    /** The founder c has stopped since the two joined its epoch, or has come back without its disk. */
+    @Test
+    void nodesThatJoinedARecoveryOpenWithNothingLessThanItsLog() {
+        var epoch = new Epoch(1, UUID.randomUUID(), "fire", OWN, null);
+        var old = new Mark(0, OWN, 2L);
+        var marks = new Marks(Map.of("a", old, "b", old, "c", old));
+        PeerState own = report("a", Position.EMPTY, epoch);
+        PeerState b = report("b", Position.EMPTY, epoch);
+        Function<List<PeerState>, Admission.Outcome> poll =
+                others -> Admission.byPeers(Quorum.of(List.of("a", "b", "c")), own, others, others, marks);
+
+        assertWaits(poll.apply(List.of(b)), "waits for c");
+        assertWaits(poll.apply(List.of(b, report("c", Position.EMPTY, epoch))), "--recover");
+        assertThat(poll.apply(List.of(b, report("c", OWN, epoch)))).isEqualTo(new Admission.Admit(new Floor(2, OWN)));
+    }
+
     private static void assertWaits(Admission.Outcome outcome, String reason) {
         assertThat(outcome)
                 .isInstanceOfSatisfying(
@@ -90,11 +108,15 @@ class RecoveryRuleTest {
     }
 
     private static PeerState report(String name, Position last) {
+        return report(name, last, EPOCH);
+    }
+
+    private static PeerState report(String name, Position last, Epoch epoch) {
         var presence = new Presence(name, 0, UUID.randomUUID());
         return new PeerState(
                 name,
                 UUID.randomUUID(),
-                EPOCH,
+                epoch,
                 true,
                 2,
                 last,

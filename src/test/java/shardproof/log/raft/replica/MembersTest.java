@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -18,7 +19,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.Caller;
+import shardproof.api.UnavailableException;
 import shardproof.common.BadInputException;
+import shardproof.log.NotLeaderException;
 import shardproof.log.raft.Position;
 import shardproof.log.raft.Quorum;
 import shardproof.log.raft.Roster;
@@ -140,8 +144,12 @@ class MembersTest {
     @Execution(CONCURRENT)
     void unsafeChangesAreRefused() throws IOException {
         assertRefused(() -> cluster.remove(a), "add its successor first");
-        assertRefused(() -> cluster.change(members -> members.remove("x", "ana")), "the control nodes are control-0");
-        assertRefused(() -> cluster.change(members -> members.add(a.name, "127.0.0.1:1", "ana")), "a member already");
+        assertRefused(
+                () -> cluster.change(members -> members.remove("x", TestCluster.ANA)),
+                "the control nodes are control-0");
+        assertRefused(
+                () -> cluster.change(members -> members.add(a.name, "127.0.0.1:1", TestCluster.ANA)),
+                "a member already");
         Node d = added();
         assertThat(cluster.add(d).roster().past()).hasSize(1);
         cluster.remove(d);
@@ -174,7 +182,7 @@ class MembersTest {
         d.release = "another";
         d.start();
         assertRefused(
-                () -> cluster.change(members -> members.add(d.name, address, "ana", Duration.ofDays(1))),
+                () -> cluster.change(members -> members.add(d.name, address, TestCluster.ANA, Duration.ofDays(1))),
                 "it refuses the cluster: it runs the release another");
 
         assertThat(a.replica.roster().followsAChange()).isFalse();
@@ -305,9 +313,96 @@ class MembersTest {
         assertVoters(cluster.besides(leader), cluster.nodes);
     }
 
-    /** Takes the leader's steps by hand, since the instant after the announcement is too short to strike in. */
+    @Test
+    @Execution(CONCURRENT)
+    void aRecoveryFromTheNewcomersLogKeepsThatLog() throws IOException {
+        Node leader = cluster.write();
+        Node dead = cluster.besides(leader).getFirst();
+        Node d = cluster.newcomer();
+        String address = cluster.link(d, d).address();
+        leader.awaitLoaded().membership().invite(d.name, address);
+        d.start();
+        cluster.awaitMarks();
+        tellOnly(leader, d, address);
+        cluster.await("the roster", () -> d.awaitLoaded().state().roster().includes(d.name));
+        cluster.stop();
+        cluster.heal();
+        leader.wipe();
+        dead.wipe();
+
+        d.start("two disks lost", leader, dead);
+
+        assertThat(cluster.start().agreed()).containsExactly("verdict", "recovered: two disks lost");
+        assertVoters(cluster.nodes);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aChangeWhoseCallerLeavesWhileItWaitsIsNotMade() throws IOException {
+        Node d = added();
+        cluster.agreed();
+        Node leader = cluster.write();
+        Node leaver = cluster.besides(leader, d).getFirst();
+        Node absent = cluster.newcomer();
+        var left = new AtomicBoolean();
+        var caller = new Caller("eve", left::get);
+        MemberChanges members = leader.replica.members();
+        var adding = members.add(absent.name, cluster.link(absent, absent).address(), caller, Duration.ofDays(1));
+        cluster.await("the invitation", () -> leader.awaitLoaded().membership().welcomes(absent.name));
+        var removing = members.remove(leaver.name, caller);
+
+        left.set(true);
+
+        assertThat(List.of(adding, removing))
+                .allSatisfy(change -> assertThat(change)
+                        .failsWithin(Duration.ofMinutes(1))
+                        .withThrowableThat()
+                        .withCauseInstanceOf(UnavailableException.class));
+        assertThat(leader.replica.roster().removed()).isEmpty();
+        assertThat(cluster.remove(leaver).roster().removed()).containsExactly(leaver.name);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aLeaderThatStopsWhileItWaitsForItsMarkDoesNotBlameTheWorkStore() throws IOException {
+        Node d = added();
+        d.stop();
+        cluster.nodes.forEach(node -> cluster.holdWrites(node, true));
+        Node leader = cluster.write();
+        Replica leading = leader.awaitLoaded();
+        Position before = leading.ratis().last();
+        var removing = leader.replica.members().remove(d.name, TestCluster.ANA);
+        cluster.await(
+                "the change's barrier", () -> !before.reaches(leading.ratis().last()));
+
+        leading.shut();
+
+        assertThatThrownBy(removing::join).hasCauseInstanceOf(NotLeaderException.class);
+        cluster.nodes.forEach(node -> cluster.holdWrites(node, false));
+        leader.stop();
+        leader.start();
+        d.start();
+        cluster.agreed();
+        assertThat(cluster.remove(d).roster().removed()).containsExactly(d.name);
+    }
+
     private void dieAfterTellingOnly(Node leader, Node subject, String joinsAt, boolean othersRestart)
             throws IOException {
+        tellOnly(leader, subject, joinsAt);
+        leader.stop();
+        if (othersRestart) {
+            cluster.stop();
+        }
+        for (Node node : cluster.besides(leader)) {
+            cluster.besides(leader).forEach(peer -> cluster.link(node, peer).freeze(false));
+            if (othersRestart) {
+                node.start();
+            }
+        }
+    }
+
+    /** Takes the leader's steps by hand, since the instant after the announcement is too short to strike in. */
+    private void tellOnly(Node leader, Node subject, String joinsAt) {
         Replica leading = leader.awaitLoaded();
         RatisServer ratis = leading.ratis();
         List<Node> others = cluster.besides(leader, subject);
@@ -330,16 +425,6 @@ class MembersTest {
             ratis.extendTimeouts(Duration.ofMinutes(1));
             return !subject.awaitLoaded().ratis().voters().isStable();
         });
-        leader.stop();
-        if (othersRestart) {
-            cluster.stop();
-        }
-        for (Node node : cluster.besides(leader)) {
-            cluster.besides(leader).forEach(peer -> cluster.link(node, peer).freeze(false));
-            if (othersRestart) {
-                node.start();
-            }
-        }
     }
 
     private Node added() throws IOException {

@@ -117,6 +117,23 @@ class SupersededNodesTest {
 
     @Test
     @Execution(CONCURRENT)
+    void anEmptyNodeThatDoesNotKnowWhoIsRevokedAsksForAVoucher() throws IOException {
+        try (var cluster = serving()) {
+            cluster.stop();
+            recoverElsewhere(cluster);
+            cluster.distrust = Optional.of("vouch for this node");
+            Node first = cluster.nodes.getFirst();
+            first.wipe();
+            first.start();
+
+            first.awaitDetail("vouch for this node");
+            cluster.distrust = Optional.empty();
+            first.awaitDetail(SUPERSEDED);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void oldNodesNeitherAdviseNorAcceptARecoveryThatDoesNotNameTheLaterEpoch() throws IOException {
         try (var cluster = serving()) {
             recoverElsewhere(cluster);

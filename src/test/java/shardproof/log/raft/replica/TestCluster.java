@@ -38,6 +38,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import shardproof.api.Caller;
 import shardproof.common.FileTrees;
 import shardproof.common.Ports;
 import shardproof.log.ListMachine;
@@ -56,6 +57,8 @@ import shardproof.store.Stores;
 /** Real replicas in one process, with a {@link Link} for each direction between them. */
 public final class TestCluster implements AutoCloseable {
     public static final int SNAPSHOT_GAP_BYTES = 256 << 10;
+
+    static final Caller ANA = Caller.staying("ana");
 
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
@@ -312,11 +315,11 @@ public final class TestCluster implements AutoCloseable {
     }
 
     MemberChanges.View add(Node node) {
-        return change(members -> members.add(node.name, link(node, node).address(), "ana"));
+        return change(members -> members.add(node.name, link(node, node).address(), ANA));
     }
 
     MemberChanges.View remove(Node node) {
-        return change(members -> members.remove(node.name, "ana"));
+        return change(members -> members.remove(node.name, ANA));
     }
 
     /** Asks one leader after another, as a client does. */
