@@ -68,13 +68,16 @@ public record Checkpoint(
      *
      * @param root its first link, by which another deployment recognises the job after a restore
      * @param forgotten whether the ledger keeps the job no more
+     * @param laterRoots the first links of the other histories that restores have joined to it
      */
     public record Head(
             String job,
             String root,
             List<String> links,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean forgotten) {
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean forgotten,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> laterRoots) {
         public Head {
+            laterRoots = List.copyOf(Objects.requireNonNullElse(laterRoots, List.of()));
             Objects.requireNonNull(job);
             Objects.requireNonNull(root);
             links = List.copyOf(links);
@@ -85,9 +88,9 @@ public record Checkpoint(
     public enum Standing {
         /** The ledger's current checkpoint takes its place. */
         SUPERSEDED,
-        /** The ledger lacks obligations, acts or revocations that it stands for. */
+        /** The ledger lacks obligations, acts, moves or revocations that it stands for, or has yet to record the rollback that it shows. */
         AHEAD,
-        /** It is another deployment's, and has jobs that have not been restored here. */
+        /** It is another deployment's, and has jobs that have not been restored here. The comparison names those that it had not forgotten. */
         FOREIGN,
         /** It names this deployment, which did not issue it. */
         FORGED
@@ -95,6 +98,9 @@ public record Checkpoint(
 
     /** A checkpoint's standing, and what the ledger lacks of it. */
     public record Comparison(Standing standing, List<String> jobs, List<String> revoked) {
+        /** It may show a rollback that no operator has had recorded yet. */
+        public static final Comparison UNRECORDED = new Comparison(Standing.AHEAD, List.of(), List.of());
+
         public static Comparison lacking(String job) {
             return new Comparison(Standing.AHEAD, List.of(job), List.of());
         }
@@ -106,5 +112,17 @@ public record Checkpoint(
      * @param seen one for each checkpoint of the request, in its order, and with those from elsewhere last
      * @param rolledBack whether they have shown a rollback that the ledger had not recorded
      */
-    public record Compared(Checkpoint current, List<Comparison> seen, boolean rolledBack) {}
+    public record Compared(Checkpoint current, List<Comparison> seen, boolean rolledBack) {
+        /** For a reader, whose checkpoints void no verdict: each that is of this ledger gets {@link Comparison#UNRECORDED}. */
+        public Compared unrecorded() {
+            return new Compared(
+                    current,
+                    seen.stream()
+                            .map(each -> each.standing == Standing.SUPERSEDED || each.standing == Standing.AHEAD
+                                    ? Comparison.UNRECORDED
+                                    : each)
+                            .toList(),
+                    false);
+        }
+    }
 }

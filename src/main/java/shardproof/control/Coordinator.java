@@ -123,9 +123,11 @@ public final class Coordinator implements Service {
             case Request.ManifestNode request -> manifestNode(request);
             case Request.Checkpoints request ->
                 read(() -> views().read(request))
-                        .thenCompose(compared -> compared.rolledBack()
-                                ? recordRollback(caller, request)
-                                : CompletableFuture.completedFuture(compared));
+                        .thenCompose(compared -> !compared.rolledBack()
+                                ? CompletableFuture.completedFuture(compared)
+                                : caller.operator()
+                                        ? recordRollback(caller, request)
+                                        : CompletableFuture.completedFuture(compared.unrecorded()));
             case Request.Read<?> request -> read(() -> views().read(request));
             case Request.Export request -> read(() -> export(request.name()));
             case Request.Context request -> read(() -> context(request.name()));
@@ -211,6 +213,12 @@ public final class Coordinator implements Service {
     }
 
     private Reply.Auditing audit(Caller caller, Request.Audit request) {
+        String rival = ledger.rivalArchive(request.job().name());
+        if (rival != null && !request.detached()) {
+            throw new UnavailableException("a restore has left open whether the job's archive is "
+                    + ledger.state(request.job().name()).job().archivePath() + " or " + rival
+                    + ". Give the right one as archive.path, and run verify");
+        }
         Reply.Auditing audit = audits.start(caller, request);
         if (audit.run() != null) {
             drivers.current(audits.runner(audit.job().name())).resume();

@@ -1,5 +1,7 @@
 package shardproof.ledger;
 
+import shardproof.reconcile.Verdict;
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -62,15 +64,25 @@ public sealed interface ErasureCommand extends CustodyCommand {
      * Notes, by id, whether these jobs have finished their open erasures.
      *
      * @param outdates by finished erasure, the ids of the records that are outdated once it closes
+     * @param verified for another job than the one that has looked, the generation of each shard that was VERIFIED before the look.
+     *     The note is dropped if there is a further one. It is null for the job itself, and before format 13.
      */
     @JsonTypeName("FinishErasures")
     record FinishErasures(
             List<String> jobs,
             Map<String, Boolean> finished,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Set<String>> outdates)
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Set<String>> outdates,
+            @Nullable Map<Integer, Long> verified)
             implements ErasureCommand {
         public FinishErasures {
             outdates = requireNonNullElse(outdates, Map.of());
+        }
+
+        /** The generation of each VERIFIED shard. */
+        public static Map<Integer, Long> verifiedIn(JobState job) {
+            return job.job().shards().stream()
+                    .filter(shard -> job.shard(shard).verdict() == Verdict.VERIFIED)
+                    .collect(Collectors.toMap(shard -> shard, shard -> job.shard(shard).generation()));
         }
 
         /** What it makes of the copy that one of its jobs keeps. */
@@ -81,7 +93,7 @@ public sealed interface ErasureCommand extends CustodyCommand {
     }
 
     /**
-     * Closes those of these erasures that are open.
+     * Closes those of these erasures that are open, and since format 13 only those that every job has marked as finished.
      *
      * @param spared only in format 8: the names of the jobs for which they stay open
      * @param keepsVerdicts whether {@link Custody#beforeClosing} applies. Earlier entries lack it.

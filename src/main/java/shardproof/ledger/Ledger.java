@@ -164,6 +164,11 @@ public final class Ledger implements Machine {
         return held.lineage.chain(job);
     }
 
+    /** The other archive that a restore has named for the job, until a job file has said which of the two counts. */
+    public synchronized @Nullable String rivalArchive(String job) {
+        return held.lineage.rivals().get(job);
+    }
+
     public synchronized List<String> jobNames() {
         return List.copyOf(held.jobs.byName.keySet());
     }
@@ -208,6 +213,11 @@ public final class Ledger implements Machine {
     /** Those that the job keeps. */
     public OpenErasures openErasures(JobState job) {
         return OpenErasures.of(job.custody());
+    }
+
+    /** Of all jobs. */
+    public synchronized Set<String> openErasureIds() {
+        return held.openErasures().ids();
     }
 
     /** Whether any job keeps one. */

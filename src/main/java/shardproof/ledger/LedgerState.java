@@ -1,5 +1,7 @@
 package shardproof.ledger;
 
+import shardproof.reconcile.Verdict;
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -80,6 +82,10 @@ final class LedgerState {
         return new CustodyLedger.Stored(ForgottenSources.custody(bequeathed, kept), Fence.START, Set.of(), false);
     }
 
+    ErasureMarks openErasures() {
+        return new ErasureMarks(jobs);
+    }
+
     /** Whether no entry of format 12 has taken effect yet. */
     boolean precedesCheckpoints() {
         return lineage.entries() == 0;
@@ -100,7 +106,7 @@ final class LedgerState {
             return Outcome.STALE;
         }
         upgrade(entry.version());
-        Map<String, Custody> before = custodies();
+        Map<String, Holding> before = holdings(entry.command());
         boolean applied = false;
         try {
             Outcome outcome = custody == null
@@ -112,7 +118,13 @@ final class LedgerState {
             return outcome;
         } finally {
             if (entry.version() >= Entry.CHECKPOINTED) {
-                lineage = lineage.after(entry.command(), applied, before, custodies());
+                lineage = lineage.after(entry, applied, before, holdings(entry.command()));
+            }
+            if (entry.version() >= Entry.LINKED && entry.command() instanceof Command.Restore) {
+                var _ = Objects.requireNonNull(custody).fencing(entry.version(), 0, () -> {
+                    lineage = Handovers.repeat(jobs, lineage);
+                    return Outcome.APPLIED;
+                });
             }
         }
     }
@@ -124,8 +136,15 @@ final class LedgerState {
         }
     }
 
-    private Map<String, Custody> custodies() {
-        return jobs.lasting().collect(Collectors.toMap(job -> job.job().name(), JobLedger::owed));
+    /** A job's whole state is costly to make, and only an edit needs its pins. */
+    private Map<String, Holding> holdings(Command command) {
+        String edited = command instanceof Command.Submit submit ? submit.context().job().name() : null;
+        return jobs.lasting()
+                .map(job -> new Holding(
+                        job.job(),
+                        job.job().name().equals(edited) ? job.state().pins() : ImmutableSortedMap.of(),
+                        job.owed()))
+                .collect(Collectors.toMap(holding -> holding.job().name(), holding -> holding));
     }
 
     /** Brings the state to the format of the entry that is about to be applied. */
@@ -172,7 +191,9 @@ final class LedgerState {
                 if (custody != null && command.forgotten() != null) {
                     custody.restoreForgotten(command.forgotten());
                 }
-                return restores.restore(command, version);
+                String name = command.context().job().name();
+                return restores.restore(
+                        command, lineage.chain(name), rival -> lineage = lineage.withRival(name, rival), version);
             }
             case Command.Recover command -> restores.recover(command, version);
             case Command.DoubtHistory command -> restores.doubt(command.cause(), version);
@@ -180,6 +201,14 @@ final class LedgerState {
             case Command.Part _ -> throw new IllegalArgumentException("a part is no command by itself");
             case Command.DiscardParts _ -> deliveries.discardUnfinished();
             case Command.AlignTimeline command -> lineage = lineage.alignedTo(new Timeline(command.blocks()));
+            case ErasureCommand.CloseErasures command
+            when version >= Entry.LINKED -> {
+                return Objects.requireNonNull(custody).apply(openErasures().onlyFinished(command), revoked, version);
+            }
+            case ErasureCommand.FinishErasures command
+            when openErasures().isOvertaken(command) -> {
+                return Outcome.UNMET;
+            }
             case CustodyCommand command -> {
                 return Objects.requireNonNull(custody).apply(command, revoked, version);
             }
@@ -204,6 +233,7 @@ final class LedgerState {
                 jobs.find(job.name()), () -> jobs.create(command.context(), false, version));
         long run = kept.submit(job, command.run(), command.moves(), version);
         jobs.noteForgotten();
+        lineage = lineage.withRival(job.name(), null);
         return Outcome.numbered(run);
     }
 
@@ -224,13 +254,18 @@ final class LedgerState {
                 (command.earlierRows() != null && !command.earlierRows().equals(old.earlierRows(before)))
                         || (command.obligations() != null
                                 && command.obligations() != custody().fence().obligations());
+        boolean unlisted = !openErasures().ids().containsAll(command.erasures());
         List<Decision> decisions = command.decisions().stream()
+                .filter(decision -> !(unlisted && decision.verdict() == Verdict.VERIFIED))
                 .filter(decision -> !(outdated && Fence.fencedLists(version).test(decision)))
                 .toList();
         List<Integer> decided = job.apply(new VerdictCommand.Decide(command.job(), decisions, command.stamp()), version)
                 .shards();
         if (custody != null) {
             custody.decided(job, decided, command.proofs(), version);
+        }
+        if (version >= Entry.LINKED && !decided.isEmpty()) {
+            ErasureMarks.clear(job);
         }
         if (version < Entry.OBLIGED) {
             old.afterVerdicts(job, OldEntries.protectedRows(before), command.stamp(), version);

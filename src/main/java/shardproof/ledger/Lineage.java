@@ -1,5 +1,10 @@
 package shardproof.ledger;
 
+import org.jspecify.annotations.Nullable;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Lists;
+import java.util.TreeMap;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -27,47 +32,55 @@ import shardproof.rules.custody.Obligation;
  *
  * @param chains by the job's name. A chain outlasts its job, since a client may return with a checkpoint from before.
  * @param aligned whether all nodes of a cluster are known to have this timeline
+ * @param rivals by job, the other archive that a restore has named for it, while nothing tells which of the two is the later
  */
 record Lineage(
         long entries,
         long recoveries,
         Map<String, HashChain> chains,
         Timeline timeline,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean aligned) {
-    static final Lineage NONE = new Lineage(0, 0, Map.of(), Timeline.EMPTY, false);
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean aligned,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> rivals) {
+    static final Lineage NONE = new Lineage(0, 0, Map.of(), Timeline.EMPTY, false, Map.of());
 
     Lineage {
         chains = ImmutableSortedMap.copyOf(chains);
         timeline = Objects.requireNonNullElse(timeline, Timeline.EMPTY);
+        rivals = ImmutableSortedMap.copyOf(Objects.requireNonNullElse(rivals, Map.<String, String>of()));
     }
 
     HashChain chain(String job) {
         return chains.getOrDefault(job, HashChain.EMPTY);
     }
 
-    /**
-     * After a command, given what each lasting job owed before and owes now. A restore that is refused for a conflict has
-     * still added the bundle's obligations, and so gets its chain too.
-     */
-    Lineage after(Command command, boolean applied, Map<String, Custody> before, Map<String, Custody> now) {
+    /** After an entry, given what each lasting job held before and holds now. */
+    Lineage after(Entry entry, boolean applied, Map<String, Holding> before, Map<String, Holding> now) {
+        Command command = entry.command();
+        boolean linksMoves = entry.version() >= Entry.LINKED && !(command instanceof Command.Restore);
         Map<String, HashChain> changed = new HashMap<>();
-        now.forEach((job, custody) -> {
-            Set<String> added = added(before.getOrDefault(job, Custody.NONE), custody);
-            if (!added.isEmpty()) {
+        List<Handover> handovers = new ArrayList<>();
+        new TreeMap<>(now).forEach((job, holding) -> {
+            Holding earlier = before.get(job);
+            Set<String> added = Holding.added(earlier == null ? Custody.NONE : earlier.custody(), holding.custody());
+            Set<String> moves = linksMoves && earlier != null ? holding.movesSince(earlier) : Set.of();
+            if (earlier != null && !moves.isEmpty()) {
+                HashChain moved = chain(job).movedBy(Sets.union(added, moves));
+                changed.put(job, moved);
+                if (command instanceof CustodyCommand.Owe owe && !owe.job().equals(job)) {
+                    handovers.add(
+                            new Handover(job, chain(job).heads(), moved.links().getLast(), holding.homesSince(earlier)));
+                }
+            } else if (!added.isEmpty()) {
                 changed.put(job, chain(job).extendedBy(added));
             }
         });
-        if (command instanceof Command.Restore restore && restore.chain() != null && restore.custody() != null) {
-            String job = restore.context().job().name();
-            if (applied
-                    || added(now.getOrDefault(job, Custody.NONE), restore.custody())
-                            .isEmpty()) {
-                // A bundle's own links stand for all that it adds.
-                if (!restore.chain().heads().isEmpty()) {
-                    changed.clear();
-                }
-                changed.put(job, changed.getOrDefault(job, chain(job)).union(restore.chain()));
-            }
+        if (command instanceof CustodyCommand.Owe owe && !handovers.isEmpty()) {
+            HashChain own = Objects.requireNonNullElseGet(
+                    changed.get(owe.job()), () -> chain(owe.job()).extendedBy(Lists.transform(handovers, Handover::link)));
+            changed.put(owe.job(), own.keeping(handovers));
+        }
+        if (command instanceof Command.Restore restore) {
+            join(restore, applied, entry.version(), now, changed);
         }
         if (!changed.isEmpty()) {
             chains.forEach(changed::putIfAbsent);
@@ -77,15 +90,51 @@ record Lineage(
                 recoveries + (command instanceof Command.Recover ? 1 : 0),
                 changed.isEmpty() ? chains : changed,
                 timeline,
-                aligned);
+                aligned,
+                Maps.filterKeys(rivals, now::containsKey));
+    }
+
+    /** A restore that is refused for a conflict has still added the bundle's obligations, and so gets its chain too. */
+    private void join(
+            Command.Restore restore,
+            boolean applied,
+            int version,
+            Map<String, Holding> now,
+            Map<String, HashChain> changed) {
+        String job = restore.context().job().name();
+        HashChain given = restore.chain();
+        Custody owed = now.containsKey(job) ? now.get(job).custody() : Custody.NONE;
+        if (given != null
+                && restore.custody() != null
+                && (applied || Holding.added(owed, restore.custody()).isEmpty())) {
+            // A bundle's own links stand for all that it adds.
+            if (!given.heads().isEmpty()) {
+                changed.clear();
+            }
+            HashChain joined = changed.getOrDefault(job, chain(job)).union(given);
+            changed.put(job, version >= Entry.LINKED ? joined.rootedAlsoIn(given) : joined);
+        }
+    }
+
+    Lineage withChain(String job, HashChain chain) {
+        Map<String, HashChain> all = new HashMap<>(chains);
+        all.put(job, chain);
+        return chain.equals(chain(job)) ? this : new Lineage(entries, recoveries, all, timeline, aligned, rivals);
+    }
+
+    /** Null ends the doubt. */
+    Lineage withRival(String job, @Nullable String archive) {
+        Map<String, String> all = new HashMap<>(rivals);
+        all.compute(job, (_, _) -> archive);
+        return new Lineage(entries, recoveries, chains, timeline, aligned, all);
     }
 
     Lineage linking(byte[] entry) {
-        return new Lineage(entries, recoveries, chains, timeline.extendedBy(entry), aligned);
+        return new Lineage(entries, recoveries, chains, timeline.extendedBy(entry), aligned, rivals);
     }
 
     Lineage alignedTo(Timeline leaders) {
-        return aligned ? this : new Lineage(entries, recoveries, chains, leaders, true);
+        return aligned ? this : new Lineage(entries, recoveries, chains, leaders, true, rivals);
     }
 
     /** Those from {@code elsewhere} change nothing, and so need not be genuine. */
@@ -125,10 +174,15 @@ record Lineage(
         List<String> credentials = seen.revoked().stream()
                 .filter(name -> own && !revoked.contains(name))
                 .toList();
-        Standing standing = !jobs.isEmpty() || !credentials.isEmpty()
-                ? Standing.AHEAD
-                : known.size() < seen.heads().size() ? Standing.FOREIGN : Standing.SUPERSEDED;
-        return new Comparison(standing, jobs, credentials);
+        if (!jobs.isEmpty() || !credentials.isEmpty()) {
+            return new Comparison(Standing.AHEAD, jobs, credentials);
+        }
+        List<String> absent = seen.heads().stream()
+                .filter(head -> !head.forgotten() && !known.contains(head))
+                .map(Checkpoint.Head::job)
+                .toList();
+        return new Comparison(
+                known.size() < seen.heads().size() ? Standing.FOREIGN : Standing.SUPERSEDED, absent, List.of());
     }
 
     /** A ledger with more recoveries than the checkpoint has had one since the two parted, and needs no second. */
@@ -138,20 +192,6 @@ record Lineage(
                 && (entries < seen.entries()
                         || (seen.position() != null && !timeline.hasPassed(seen.position()))
                         || compare(seen, deployment, revoked).standing() == Standing.AHEAD);
-    }
-
-    private static Set<String> added(Custody before, Custody now) {
-        // Most entries leave these lists the very same objects, which compare at once.
-        if (before.obligations().equals(now.obligations()) && before.acts().equals(now.acts())) {
-            return Set.of();
-        }
-        Set<String> ids = new HashSet<>(Sets.difference(now.actIds(), before.actIds()));
-        for (Obligation obligation : now.obligations()) {
-            if (!obligation.isBlank() && before.find(obligation.id()) == null) {
-                ids.add(obligation.id());
-            }
-        }
-        return ids;
     }
 
     private static boolean isGenuine(Checkpoint seen, Deployment deployment) {

@@ -73,6 +73,16 @@ record Restoration(Job job, SortedMap<Integer, List<Release>> releases, boolean 
         return fits ? new Restoration(given, releases, keyStolen) : this;
     }
 
+    /** With the ledger's job, which knows where the archive has moved, unless a restored release rules that job out. */
+    Restoration withKept(Job kept) {
+        List<Release> last = releases.entrySet().stream()
+                .map(shard -> Migration.withTerms(shard.getValue().getLast(), shard.getKey(), job))
+                .toList();
+        boolean fits =
+                kept.shards().containsAll(releases.keySet()) && EditRule.restoreRefusal(kept, last, List.of()) == null;
+        return fits ? new Restoration(kept, releases, keyStolen) : this;
+    }
+
     /** The bundle's releases that the kept job lacks. */
     static List<Release> lacking(JobState kept, Command.Restore command) {
         return command.releases().entrySet().stream()

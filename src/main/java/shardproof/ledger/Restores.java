@@ -1,5 +1,7 @@
 package shardproof.ledger;
 
+import java.util.stream.Stream;
+import java.util.function.Consumer;
 import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +19,13 @@ import shardproof.rules.custody.RestoreRule;
 
 /** Applies the commands after which the ledger cannot be sure to know every release: restores, recoveries and doubts. */
 record Restores(Jobs jobs) {
-    /** Replies with the shards in which the bundle and the ledger have each had an act that the other lacks. */
-    Outcome restore(Command.Restore given, int version) {
+    /**
+     * Replies with the shards in which the bundle and the ledger have each had an act that the other lacks.
+     *
+     * @param chain the job's in this ledger
+     * @param rival is told of an archive that the job does not get, although it may be the later one
+     */
+    Outcome restore(Command.Restore given, HashChain chain, Consumer<String> rival, int version) {
         String name = given.context().job().name();
         Ledger.refuseIf(Restoration.malformed(
                 given, jobs.all().stream().map(JobLedger::id).toList()));
@@ -32,12 +39,11 @@ record Restores(Jobs jobs) {
         }
         Custody owed = version >= Entry.OBLIGED ? owedBy(command, kept) : Custody.NONE;
         boolean news = false;
-        boolean moved = kept != null && RestoreRule.hasLaterHomes(owed, kept.owed());
-        boolean outdated = kept != null && RestoreRule.hasLaterHomes(kept.owed(), owed);
+        ArchiveChoice choice = ArchiveChoice.of(kept, chain, command, owed, version);
         List<Integer> forked = List.of();
         if (version >= Entry.OBLIGED && kept != null && !command.temporary()) {
             Custody before = kept.owed();
-            forked = kept.unite(owed, command.stamp(), version);
+            forked = kept.unite(choice.order().ranking(owed, before), command.stamp(), version);
             news = kept.owed().goesBeyond(before);
             // The rest of the restore may be refused, and a verdict may rest on a remainder that has just gone.
             if (version >= Entry.UNMIXED && !kept.owed().actIds().equals(before.actIds())) {
@@ -45,11 +51,17 @@ record Restores(Jobs jobs) {
             }
             command = withoutRetired(command, kept.owed());
         }
-        if (kept != null && !kept.shards.lastReleases().isEmpty()) {
-            Restoration joined = join(kept, command, news, version);
-            kept.restore(moved ? joined.withJobOf(command, kept.state()) : joined, command.stamp(), version);
-        } else {
-            replace(kept, command, owed, outdated, version);
+        try {
+            if (kept != null && !kept.shards.lastReleases().isEmpty()) {
+                Restoration joined = join(kept, command, news, version);
+                kept.restore(choice.applyTo(joined, command, kept.state()), command.stamp(), version);
+            } else {
+                replace(kept, command, owed, choice, version);
+            }
+        } finally {
+            Stream.ofNullable(jobs.find(name))
+                    .flatMap(job -> Stream.ofNullable(choice.rivalOf(job.job())))
+                    .forEach(rival);
         }
         if (!command.temporary()) {
             markRestored(command.stamp(), version);
@@ -91,14 +103,14 @@ record Restores(Jobs jobs) {
         }
     }
 
-    /** A job without a release gives way to the bundle's, unless that has none either and its archive's path is {@code outdated}. */
+    /** A job without a release gives way to the bundle's, unless it has the later archive. */
     private void replace(
-            @Nullable JobLedger kept, Command.Restore command, Custody owed, boolean outdated, int version) {
+            @Nullable JobLedger kept, Command.Restore command, Custody owed, ArchiveChoice choice, int version) {
         String name = command.context().job().name();
         Ledger.refuseIf(kept != null && command.temporary() ? "a job named " + name + " is kept already" : null);
-        Restoration restoration = kept != null && outdated && command.releases().isEmpty()
+        Restoration restoration = kept != null && choice.outdated() && command.releases().isEmpty()
                 ? new Restoration(kept.job(), new TreeMap<>())
-                : Restoration.anew(command, version);
+                : choice.keepingLaterArchive(Restoration.anew(command, version));
         jobs.drop(name, version);
         JobLedger job = jobs.create(command.context(), command.temporary(), version);
         if (kept != null) {

@@ -22,6 +22,8 @@ public sealed interface VerdictCommand extends Command.OfJob {
      * @param obligations {@link Fence#obligations} from before the decisions were made. If it has risen since, those whose
      *     repair would remove or overwrite rows of the archive are dropped.
      * @param proofs by shard; each counts only if that shard's decision is recorded
+     * @param erasures the ids of all that were open before the decisions were made. A VERIFIED may hold their rows, and is dropped
+     *     if one has ended since. They are absent before format 13.
      */
     @JsonTypeName("Decide")
     record Decide(
@@ -30,14 +32,16 @@ public sealed interface VerdictCommand extends Command.OfJob {
             Stamp stamp,
             @Nullable String earlierRows,
             @Nullable Long obligations,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Proofs> proofs)
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Proofs> proofs,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> erasures)
             implements VerdictCommand {
         public Decide {
+            erasures = Objects.requireNonNullElse(erasures, List.of());
             proofs = Objects.requireNonNullElse(proofs, Map.of());
         }
 
         public Decide(String job, List<Decision> decisions, Stamp stamp) {
-            this(job, decisions, stamp, null, null, Map.of());
+            this(job, decisions, stamp, null, null, Map.of(), List.of());
         }
     }
 

@@ -220,12 +220,69 @@ class RolledBackStateTest {
     }
 
     @Test
-    void startingOverIsNoRollback() throws IOException {
+    void aNewLedgerInItsPlacePassesNothingUntilTheOperatorGivesUpTheLostJob() throws IOException {
+        Path checkpoint = checkpoint();
+        FileTrees.deleteIfExists(site.state());
+
+        site.onJob("verify").expect(0);
+        assertThat(site.onJob("verify", "--shards", "0", "--release").expect(3).err())
+                .contains("delete " + checkpoint);
+        Files.delete(checkpoint);
+
+        assertThat(site.onJob("verify", "--shards", "0", "--release").expect(0).err())
+                .doesNotContain(LACKS);
+        site.onJob("audit").expect(0);
+    }
+
+    @Test
+    void aJobThatIsNotRestoredStopsTheGatesOfTheOthers() throws IOException {
+        Path other = root.resolve("other/job.yaml");
+        Site.generateInto(root.resolve("other"), "--damage", "none", "--seed", 99);
+        Files.writeString(other, Files.readString(other).replaceFirst("(?m)^name: .*", "name: other"));
+        FileTrees.deleteIfExists(site.state());
+        site.run("verify", other).expect(0);
+
+        assertThat(site.run("certificate", other, "--shard", 0).expect(3).out()).isEmpty();
+
+        restore("latest.zip");
+        site.run("verify", other).expect(0);
+        site.run("certificate", other, "--shard", 0).expect(0);
+    }
+
+    @Test
+    void startingOverAfterAForgottenJobIsNoLoss() throws IOException {
+        site.onJob("retire", "--shards", "0-3", "--reason", "expired").expect(0);
+        site.onJob("forget").expect(0);
         FileTrees.deleteIfExists(site.state());
 
         assertThat(site.onJob("verify", "--shards", "0", "--release").expect(0).err())
                 .doesNotContain(LACKS);
         site.onJob("audit").expect(0);
+    }
+
+    @Test
+    void aGateBeforeTheRestoreLeavesOlderBundlesRecognisable() throws IOException {
+        Path elsewhere = root.resolve("elsewhere");
+        Result.run("verify", site.job(), "--state", elsewhere).expect(0);
+        Result.run("certificate", site.job(), "--shard", 0, "--state", elsewhere).expect(0);
+        run(elsewhere, "restore", "--bundle", root.resolve("latest.zip"));
+        Files.delete(checkpoint());
+
+        auditBundle("first.zip").expect(3);
+    }
+
+    @Test
+    void aBundleFromBeforeAMovePassesNoAuditOfTheAbandonedCopy() throws IOException {
+        Backups.copy(site.data().resolve("archive"), site.data().resolve("moved"));
+        Files.writeString(site.job(), Files.readString(site.job()).replace("archive/", "moved/"));
+        site.onJob("verify", "--moved").expect(0);
+
+        auditBundle("latest.zip").expect(3);
+
+        bundle("moved.zip");
+        auditBundle("moved.zip").expect(0);
+        FileTrees.deleteIfExists(site.data().resolve("moved/workspace=1"));
+        auditBundle("moved.zip").expect(1);
     }
 
     @Test

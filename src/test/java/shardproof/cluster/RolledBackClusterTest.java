@@ -55,7 +55,7 @@ class RolledBackClusterTest {
     }
 
     @Test
-    void aReaderThatSawALostReleaseVoidsTheVerdictsOnceAndNoAuditPassesWithoutTheBundle() throws Exception {
+    void onlyAnOperatorThatSawALostReleaseVoidsTheVerdictsAndNoAuditPassesWithoutTheBundle() throws Exception {
         Path passphrase = Files.writeString(root.resolve("passphrase"), "seven tall ledgers");
         Path bundle = root.resolve("bundle.zip");
         try (TestCluster cluster = TestCluster.start(folder, Map.of(), THREE_NODES)) {
@@ -72,8 +72,13 @@ class RolledBackClusterTest {
 
             assertThat(cluster.runAs(cluster.credential(Role.READER), "status", job, "--shards", "0")
                             .expect(3)
-                            .err())
+                            .out())
+                    .isEmpty();
+            var status = new Request.Status(JobFile.load(job).job().name(), null, null, false);
+            assertThat(cluster.api(Role.READER).call(status).restored()).isNotEqualTo(true);
+            assertThat(cluster.run("status", job, "--shards", "0").expect(3).err())
                     .contains("has voided every verdict");
+            assertThat(cluster.api(Role.READER).call(status).restored()).isTrue();
             assertThat(cluster.run("verify", job).expect(0).err()).doesNotContain("has voided every verdict");
             assertThat(cluster.run("audit", job).expect(3).err()).contains("restore the latest bundle");
 

@@ -153,7 +153,7 @@ class LineageTest {
     void onlyTheDeploymentsOwnCheckpointShowsARollback() {
         Checkpoint real = current();
         var lost =
-                List.of(new Checkpoint.Head("notes", real.heads().getFirst().root(), List.of("0".repeat(16)), false));
+                List.of(new Checkpoint.Head("notes", real.heads().getFirst().root(), List.of("0".repeat(16)), false, List.of()));
         var forged = new Comparison(Standing.FORGED, List.of(), List.of());
 
         assertCompares(
@@ -209,12 +209,12 @@ class LineageTest {
     }
 
     @Test
-    void anotherDeploymentsJobOfTheSameNameIsNotMissed() {
-        var head = new Checkpoint.Head("notes", "0".repeat(16), List.of("0".repeat(16)), false);
+    void anotherDeploymentsJobOfTheSameNameIsAnotherJob() {
+        var head = new Checkpoint.Head("notes", "0".repeat(16), List.of("0".repeat(16)), false, List.of());
 
         assertCompares(
                 new Checkpoint("theirs", 1000, 0, current().position(), List.of(head), List.of("ben"), ""),
-                new Comparison(Standing.FOREIGN, List.of(), List.of()),
+                new Comparison(Standing.FOREIGN, List.of("notes"), List.of()),
                 false);
     }
 

@@ -45,13 +45,13 @@ public final class LostHistory {
         if (!revoked.isEmpty()) {
             cures.add("revoke " + String.join(" and ", revoked) + " again");
         }
-        return "The ledger lacks obligations, acts or revocations that this account has seen" + where() + ", so "
+        return "The ledger lacks obligations, acts, moves or revocations that this account has seen" + where() + ", so "
                 + String.join(", and ", cures) + ". " + wayOut()
                 + (rolledBack ? "" : " Give the commands of a trial an XDG_STATE_HOME of their own.");
     }
 
     public String adviceForBundle() {
-        return "The bundle lacks obligations or acts that this account has seen" + where() + ", so use a newer one. "
+        return "The bundle lacks obligations, acts or moves that this account has seen" + where() + ", so use a newer one. "
                 + wayOut();
     }
 

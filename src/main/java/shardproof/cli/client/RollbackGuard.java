@@ -16,7 +16,7 @@ import shardproof.api.Request;
 import shardproof.api.UnavailableException;
 
 /**
- * Keeps a command from passing a gate or an audit on a ledger that lacks an obligation, an act or a revocation which this
+ * Keeps a command from passing a gate or an audit on a ledger that lacks an obligation, an act, a move or a revocation which this
  * account has seen, there or elsewhere. It shows the ledger the saved checkpoints before the command's first request, and again after each
  * reply that an operator may act on. The files are read before the ledger is, and the ledger's reads are linearizable, so
  * a sound one has all that they hold, whichever node leads.
@@ -83,6 +83,11 @@ public final class RollbackGuard implements Api {
         }
         List<Path> files = List.copyOf(seen.keySet());
         Checkpoint.Compared compared = service.call(new Request.Checkpoints(List.copyOf(seen.values()), List.of()));
+        if (compared.seen().contains(Checkpoint.Comparison.UNRECORDED)) {
+            throw new UnavailableException("the ledger is older than this account has seen it, so its verdicts may be"
+                    + " out of date. Run any command of this account as an operator, which voids them. If the account"
+                    + " has only used a clone of the cluster, delete " + saved.folder());
+        }
         Checkpoint current = compared.current();
         boolean kept = (unsaved == null && seen.containsValue(current)) || saved.save(current);
         if (compared.rolledBack()) {
@@ -105,7 +110,12 @@ public final class RollbackGuard implements Api {
                 }
                 case AHEAD -> loss.add(file, comparison);
                 case FORGED -> discard(file);
-                case FOREIGN -> {}
+                // This place has had another ledger, whose jobs are lost unless it had forgotten them.
+                case FOREIGN -> {
+                    if (!comparison.jobs().isEmpty()) {
+                        loss.add(file, comparison);
+                    }
+                }
             }
         }
         if (!begun || wantsPass) {

@@ -342,7 +342,7 @@ final class ApiHandler {
     }
 
     private <R> R ask(Token caller, Request<R> request) {
-        return ask(Caller.staying(caller.name()), request);
+        return ask(new Caller(caller.name(), () -> false, caller.role().includes(Role.OPERATOR)), request);
     }
 
     private <R> R ask(Caller caller, Request<R> request) {

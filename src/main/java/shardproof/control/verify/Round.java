@@ -67,6 +67,7 @@ final class Round {
 
     /** The ledger drops a list of keys if an obligation has arrived since the advice was gathered. */
     private final long obligations;
+    private final Set<String> erasures;
 
     private final Set<Integer> decided = new TreeSet<>();
     private final Set<Integer> listed = new TreeSet<>();
@@ -87,6 +88,7 @@ final class Round {
         this.caller = caller;
         this.afresh = afresh;
         obligations = session.ledger.fence().obligations();
+        erasures = session.ledger.openErasureIds();
         sides = new ScanStage(session, listing, failures, new ManifestInspector(session), meter);
         decisions = new Decisions(session, listing.state());
         stage = new CompareStage(sides, afresh, runHooks::requireArchive);
@@ -342,7 +344,8 @@ final class Round {
     /** A decision that the ledger drops settles nothing, unless it has the same one already. */
     private void record(List<Decision> entry) {
         entry.stream()
-                .filter(decision -> decision.offences() != null)
+                .filter(decision -> decision.offences() != null
+                        || (decision.verdict() == Verdict.VERIFIED && !erasures.isEmpty()))
                 .forEach(decision -> listed.add(decision.shard()));
         Outcome outcome = await(session.attempt(new VerdictCommand.Decide(
                 session.job.name(),
@@ -350,7 +353,8 @@ final class Round {
                 session.environment.stamp(caller),
                 null,
                 obligations,
-                hooks.proofsOf(entry))));
+                hooks.proofsOf(entry),
+ List.copyOf(erasures))));
         entry.stream()
                 .filter(decision -> outcome.shards().contains(decision.shard())
                         || decision.equals(
@@ -374,7 +378,7 @@ final class Round {
                         .reduce(Digest.EMPTY, Digest::plus));
     }
 
-    /** Whether the ledger may have dropped a list of keys because some job has gained an obligation since this round began. */
+    /** Whether the ledger may have dropped a decision because some job has gained an obligation, or an erasure has ended, since this round began. */
     boolean isOvertaken() {
         return obligations != session.ledger.fence().obligations() && !decided.containsAll(listed);
     }

@@ -77,6 +77,12 @@ public final class RestoreRule {
                 && !archivesOf(side).equals(archivesOf(other));
     }
 
+    /** The bundle's custody, with homes that are {@code later} than the ledger's or else no later, whatever the clocks said. */
+    public static Custody ranked(Custody bundled, Custody kept, boolean later) {
+        long moves = Math.max(kept.stored().moves(), UNDATED_MOVE) + 1;
+        return new Custody(bundled.stored().withMoves(later ? moves : 0));
+    }
+
     /** The homes that are not the archives with which their rows were compared. */
     public static Stream<Home> movedHomes(Custody side) {
         return side.open().stream()

@@ -74,13 +74,14 @@ public final class ErasureUpkeep {
             return;
         }
         var log = new ErasureLog(scanned.session());
+        List<JobState> others = scanned.session().ledger.others(scanned.job().job().name());
         ErasedRows.Found found = await(find());
         SelectedSums pending = await(rows.pending());
         record(rows.made(), log);
         await(new MissingTallies(scanned).count(found, pending));
 
         Map<String, Boolean> finished = confirmed(readAgain(finished(found, pending)));
-        await(log.finish(await(Futures.each(seenWhole(found), job -> note(job, found, finished))), finished));
+        await(log.finish(await(Futures.each(seenWhole(found), job -> note(job, found, finished, others))), finished));
         await(new RowLists(scanned).upgrade(open -> isAllThere(open, found)));
         await(new RowLists(scanned).fold());
     }
@@ -123,9 +124,9 @@ public final class ErasureUpkeep {
         });
     }
 
-    /** The records of another job are looked for only once an erasure is done. */
+    /** The records of another job are looked for only once an erasure is done. The {@code others} are as they were before the look. */
     private CompletableFuture<ErasureCommand.FinishErasures> note(
-            String job, ErasedRows.Found own, Map<String, Boolean> finished) {
+            String job, ErasedRows.Found own, Map<String, Boolean> finished, List<JobState> others) {
         Custody custody = scanned.session().ledger.state(job).custody();
         Set<String> done = Maps.filterEntries(
                         finished, each -> each.getValue() && custody.erasure(each.getKey()) != null)
@@ -140,8 +141,17 @@ public final class ErasureUpkeep {
                     return new ErasureCommand.FinishErasures(
                             List.of(job),
                             Maps.toMap(finished.keySet(), gone::contains),
-                            Maps.toMap(gone, id -> OutdatingRule.byErasure(custody, id, records)));
+                            Maps.toMap(gone, id -> OutdatingRule.byErasure(custody, id, records)),
+                            job.equals(scanned.job().job().name()) ? null : verified(job, others));
                 });
+    }
+
+    private static Map<Integer, Long> verified(String job, List<JobState> states) {
+        return states.stream()
+                .filter(state -> state.job().name().equals(job))
+                .findFirst()
+                .map(ErasureCommand.FinishErasures::verifiedIn)
+                .orElse(Map.of());
     }
 
     private void record(List<ErasedRows.Made> made, ErasureLog log) {

@@ -1,5 +1,7 @@
 package shardproof.control.custody.export;
 
+import shardproof.api.UnavailableException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -45,6 +47,61 @@ class RestoredMovesTest extends OnErasures {
         new Auditor(site).restore(latest);
 
         assertThat(keptArchive()).contains("/third/");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBundleWithAFurtherReleaseLeavesTheLedgersLaterMove(boolean releasedHere) throws Exception {
+        site.verify();
+        assertThat((releasedHere ? site.release(0, null) : site.check(0, null)).refusal())
+                .isNull();
+        Path backup = new Auditor(site).bundle();
+        assertThat(site.release(1, null).refusal()).isNull();
+        Path latest = new Auditor(site).bundle();
+        restoreAnew(List.of(backup));
+        moveTo("archive", "second");
+        site.verify();
+
+        new Auditor(site).restore(latest);
+
+        assertThat(keptArchive()).contains("/second/");
+        assertThat(new Auditor(site).findings()).contains("1 VERIFIED");
+    }
+
+    /** The bundle's move is the later one by the clock, which a wrong clock would say of either. */
+    @Test
+    void movesOfTwoHistoriesPassNoAuditUntilAJobFileHasChosen() throws Exception {
+        releaseAll();
+        Path backup = new Auditor(site).bundle();
+        moveTo("archive", "second");
+        site.verify();
+        Path first = new Auditor(site).bundle();
+        restoreAnew(List.of(backup));
+        moveTo("second", "third");
+        site.verify();
+        Path second = new Auditor(site).bundle();
+
+        restoreAnew(List.of(first, second));
+
+        assertThatThrownBy(this::audit).isInstanceOf(UnavailableException.class);
+        site.verify();
+        assertThat(keptArchive()).contains("/third/");
+        passes();
+    }
+
+    @Test
+    void theSameMoveInTwoHistoriesLeavesNoDoubt() throws Exception {
+        releaseAll();
+        Path backup = new Auditor(site).bundle();
+        moveTo("archive", "second");
+        site.verify(0);
+        Path latest = new Auditor(site).bundle();
+        restoreAnew(List.of(backup));
+        site.verify();
+
+        new Auditor(site).restore(latest);
+
+        passes();
     }
 
     private void moveTo(String from, String to) throws IOException {
