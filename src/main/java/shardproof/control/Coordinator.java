@@ -1,5 +1,8 @@
 package shardproof.control;
 
+import com.google.common.hash.Funnels;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -112,14 +115,7 @@ public final class Coordinator implements Service {
     /** {@code name} is that under which the ledger remembers the request, if its sender gave it one. */
     private CompletableFuture<?> route(Caller caller, Request<?> any, @Nullable String name) {
         return switch (any) {
-            case Request.Named<?> named ->
-                route(
-                        caller,
-                        named.request(),
-                        Json.sha256(
-                                caller.name(),
-                                named.name(),
-                                named.request().getClass().getSimpleName()));
+            case Request.Named<?> named -> route(caller, named.request(), nameOf(caller, named));
             case Request.ManifestNode request -> manifestNode(request);
             case Request.Checkpoints request ->
                 read(() -> views().read(request))
@@ -168,6 +164,17 @@ public final class Coordinator implements Service {
                     drivers.noteLostEvidence();
                     return CompletableFuture.failedFuture(failure);
                 }));
+    }
+
+    /** A key that comes with another body must not get the first one's answer. A body can be a whole export, so it is streamed. */
+    private static String nameOf(Caller caller, Request.Named<?> named) {
+        Hasher body = Hashing.sha256().newHasher();
+        Json.MAPPER.writeValue(Funnels.asOutputStream(body), named.request());
+        return Json.sha256(
+                caller.name(),
+                named.name(),
+                named.request().getClass().getSimpleName(),
+                body.hash().toString());
     }
 
     /** The lost entries may have been voids or releases, just as after a recovery. */

@@ -14,7 +14,8 @@ import shardproof.rules.custody.RestoreRule;
  * @param outdated whether the ledger's is
  * @param guessed whether the two differ, and nothing but a clock orders them
  */
-record ArchiveChoice(@Nullable Job kept, Job bundled, MoveOrder order, boolean moved, boolean outdated, boolean guessed) {
+record ArchiveChoice(
+        @Nullable Job kept, Job bundled, MoveOrder order, boolean moved, boolean outdated, boolean guessed) {
     static ArchiveChoice of(
             @Nullable JobLedger kept, HashChain chain, Command.Restore command, Custody owed, int version) {
         Job bundled = command.context().job();

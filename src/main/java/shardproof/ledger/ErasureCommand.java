@@ -1,7 +1,5 @@
 package shardproof.ledger;
 
-import shardproof.reconcile.Verdict;
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -9,7 +7,9 @@ import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import shardproof.reconcile.Verdict;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Amendments;
 import shardproof.rules.custody.ClosedLists;
@@ -39,6 +39,7 @@ public sealed interface ErasureCommand extends CustodyCommand {
      * @param again only before format 12: the ids of the open erasures that this one announces again
      * @param relisted for an acceptance of erased rows that have come back, the first job's lists without them
      * @param unlisted for an acceptance that may give rows up, what the first job keeps in the place of their list
+     * @param homes for an acceptance, the homes that follow the job's archive with it; absent before format 13
      */
     @JsonTypeName("Subtract")
     record Subtract(
@@ -51,7 +52,8 @@ public sealed interface ErasureCommand extends CustodyCommand {
             @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> again,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ClosedLists.Replacement> relisted,
             @Nullable StoredSelector unlisted,
-            Stamp stamp)
+            Stamp stamp,
+            CustodyCommand.@Nullable Prove homes)
             implements ErasureCommand {
         public Subtract {
             outdated = requireNonNullElse(outdated, Set.of());
@@ -82,7 +84,8 @@ public sealed interface ErasureCommand extends CustodyCommand {
         public static Map<Integer, Long> verifiedIn(JobState job) {
             return job.job().shards().stream()
                     .filter(shard -> job.shard(shard).verdict() == Verdict.VERIFIED)
-                    .collect(Collectors.toMap(shard -> shard, shard -> job.shard(shard).generation()));
+                    .collect(Collectors.toMap(
+                            shard -> shard, shard -> job.shard(shard).generation()));
         }
 
         /** What it makes of the copy that one of its jobs keeps. */

@@ -12,7 +12,7 @@ import shardproof.rules.custody.Erasure;
  * a later look at the archive tells whether it has.
  */
 record ErasureMarks(Jobs jobs) {
-    /** In the entry of a new verdict. */
+    /** In the entry of a new VERIFIED. */
     static void clear(JobLedger job) {
         if (job.owed().erasures().stream().anyMatch(Erasure::finished)) {
             job.custody.owed = job.owed().replacingErasures(copy -> copy.withFinished(false, Set.of()));
@@ -39,7 +39,8 @@ record ErasureMarks(Jobs jobs) {
     ErasureCommand.CloseErasures onlyFinished(ErasureCommand.CloseErasures command) {
         return new ErasureCommand.CloseErasures(
                 command.ids().stream()
-                        .filter(id -> copies().filter(copy -> copy.id().equals(id)).allMatch(Erasure::finished))
+                        .filter(id ->
+                                copies().filter(copy -> copy.id().equals(id)).allMatch(Erasure::finished))
                         .toList(),
                 command.spared(),
                 command.keepsVerdicts());

@@ -38,7 +38,8 @@ final class Handovers {
                 if (!known.contains(each.link())
                         && known.containsAll(each.after())
                         && !next.hasMovedAfter(each.after())
-                        && each.homes().keySet().stream().anyMatch(id -> job.owed().provable(id) != null)) {
+                        && each.homes().keySet().stream()
+                                .anyMatch(id -> job.owed().provable(id) != null)) {
                     homes.putAll(each.homes());
                     known.add(each.link());
                     next = next.with(each);

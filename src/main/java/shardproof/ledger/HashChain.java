@@ -1,15 +1,16 @@
 package shardproof.ledger;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import com.google.common.collect.Iterables;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Checkpoint;
@@ -55,7 +56,10 @@ public record HashChain(
 
     /** Whether a head from the deployment {@code issuer} is of the job whose chain this is in the deployment {@code own}. */
     public boolean isOfSameJob(Checkpoint.Head head, String issuer, @Nullable String own) {
-        return issuer.equals(own) || links.contains(head.root()) || head.laterRoots().stream().anyMatch(links::contains) || links.contains(origin(issuer));
+        return issuer.equals(own)
+                || links.contains(head.root())
+                || head.laterRoots().stream().anyMatch(links::contains)
+                || links.contains(origin(issuer));
     }
 
     /** Whether it has all that the head stands for. */

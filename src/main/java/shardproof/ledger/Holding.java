@@ -38,7 +38,9 @@ record Holding(Job job, SortedMap<String, String> pins, Custody custody) {
     /** Whether the job files name different folders or stores. Other names for the same columns do not count. */
     static boolean haveOtherArchives(Job one, Job other) {
         return !folders(one.archivePath()).equals(folders(other.archivePath()))
-                || !Arrays.asList(one.archiveSettings().profile(), one.archiveSettings().at())
+                || !Arrays.asList(
+                                one.archiveSettings().profile(),
+                                one.archiveSettings().at())
                         .equals(Arrays.asList(
                                 other.archiveSettings().profile(),
                                 other.archiveSettings().at()));

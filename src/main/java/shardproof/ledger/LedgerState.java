@@ -1,6 +1,5 @@
 package shardproof.ledger;
 
-import shardproof.reconcile.Verdict;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import java.time.Instant;
@@ -15,8 +14,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.Job;
 import shardproof.ledger.upgrade.ForgottenSources;
+import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
-import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.RevivedRemainders;
 
 /** All that the {@link Ledger} holds. It hands each entry to the part that it is about, and knows nothing of threads. */
@@ -138,7 +137,9 @@ final class LedgerState {
 
     /** A job's whole state is costly to make, and only an edit needs its pins. */
     private Map<String, Holding> holdings(Command command) {
-        String edited = command instanceof Command.Submit submit ? submit.context().job().name() : null;
+        String edited = command instanceof Command.Submit submit
+                ? submit.context().job().name()
+                : null;
         return jobs.lasting()
                 .map(job -> new Holding(
                         job.job(),
@@ -209,6 +210,14 @@ final class LedgerState {
             when openErasures().isOvertaken(command) -> {
                 return Outcome.UNMET;
             }
+            case ErasureCommand.Subtract command
+            when command.homes() != null -> {
+                Outcome outcome = Objects.requireNonNull(custody).apply(command, revoked, version);
+                if (outcome.applied()) {
+                    var _ = execute(Objects.requireNonNull(command.homes()), version);
+                }
+                return outcome;
+            }
             case CustodyCommand command -> {
                 return Objects.requireNonNull(custody).apply(command, revoked, version);
             }
@@ -264,7 +273,7 @@ final class LedgerState {
         if (custody != null) {
             custody.decided(job, decided, command.proofs(), version);
         }
-        if (version >= Entry.LINKED && !decided.isEmpty()) {
+        if (version >= Entry.LINKED && !job.shards.verifiedAmong(decided).isEmpty()) {
             ErasureMarks.clear(job);
         }
         if (version < Entry.OBLIGED) {

@@ -1,31 +1,29 @@
 package shardproof.ledger;
 
-import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Lists;
-import java.util.TreeMap;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import shardproof.api.Checkpoint;
 import shardproof.api.Checkpoint.Comparison;
 import shardproof.api.Checkpoint.Standing;
 import shardproof.common.Json;
 import shardproof.rules.custody.Custody;
-import shardproof.rules.custody.Obligation;
 
 /**
  * What the ledger keeps of its own past, so that it can issue a {@link Checkpoint}, and tell whether it descends from one.
@@ -67,8 +65,8 @@ record Lineage(
                 HashChain moved = chain(job).movedBy(Sets.union(added, moves));
                 changed.put(job, moved);
                 if (command instanceof CustodyCommand.Owe owe && !owe.job().equals(job)) {
-                    handovers.add(
-                            new Handover(job, chain(job).heads(), moved.links().getLast(), holding.homesSince(earlier)));
+                    handovers.add(new Handover(
+                            job, chain(job).heads(), moved.links().getLast(), holding.homesSince(earlier)));
                 }
             } else if (!added.isEmpty()) {
                 changed.put(job, chain(job).extendedBy(added));
@@ -76,7 +74,8 @@ record Lineage(
         });
         if (command instanceof CustodyCommand.Owe owe && !handovers.isEmpty()) {
             HashChain own = Objects.requireNonNullElseGet(
-                    changed.get(owe.job()), () -> chain(owe.job()).extendedBy(Lists.transform(handovers, Handover::link)));
+                    changed.get(owe.job()),
+                    () -> chain(owe.job()).extendedBy(Lists.transform(handovers, Handover::link)));
             changed.put(owe.job(), own.keeping(handovers));
         }
         if (command instanceof Command.Restore restore) {

@@ -1,13 +1,13 @@
 package shardproof.ledger;
 
-import java.util.stream.Stream;
-import java.util.function.Consumer;
 import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
 import shardproof.ledger.upgrade.FormerOrders;
@@ -108,9 +108,10 @@ record Restores(Jobs jobs) {
             @Nullable JobLedger kept, Command.Restore command, Custody owed, ArchiveChoice choice, int version) {
         String name = command.context().job().name();
         Ledger.refuseIf(kept != null && command.temporary() ? "a job named " + name + " is kept already" : null);
-        Restoration restoration = kept != null && choice.outdated() && command.releases().isEmpty()
-                ? new Restoration(kept.job(), new TreeMap<>())
-                : choice.keepingLaterArchive(Restoration.anew(command, version));
+        Restoration restoration =
+                kept != null && choice.outdated() && command.releases().isEmpty()
+                        ? new Restoration(kept.job(), new TreeMap<>())
+                        : choice.keepingLaterArchive(Restoration.anew(command, version));
         jobs.drop(name, version);
         JobLedger job = jobs.create(command.context(), command.temporary(), version);
         if (kept != null) {

@@ -40,8 +40,18 @@ public sealed interface VerdictCommand extends Command.OfJob {
             proofs = Objects.requireNonNullElse(proofs, Map.of());
         }
 
+        public Decide(
+                String job,
+                List<Decision> decisions,
+                Stamp stamp,
+                @Nullable String earlierRows,
+                @Nullable Long obligations,
+                Map<Integer, Proofs> proofs) {
+            this(job, decisions, stamp, earlierRows, obligations, proofs, List.of());
+        }
+
         public Decide(String job, List<Decision> decisions, Stamp stamp) {
-            this(job, decisions, stamp, null, null, Map.of(), List.of());
+            this(job, decisions, stamp, null, null, Map.of());
         }
     }
 

@@ -264,7 +264,8 @@ class RolledBackStateTest {
     void aGateBeforeTheRestoreLeavesOlderBundlesRecognisable() throws IOException {
         Path elsewhere = root.resolve("elsewhere");
         Result.run("verify", site.job(), "--state", elsewhere).expect(0);
-        Result.run("certificate", site.job(), "--shard", 0, "--state", elsewhere).expect(0);
+        Result.run("certificate", site.job(), "--shard", 0, "--state", elsewhere)
+                .expect(0);
         run(elsewhere, "restore", "--bundle", root.resolve("latest.zip"));
         Files.delete(checkpoint());
 

@@ -8,6 +8,7 @@ import static shardproof.reconcile.Verdict.VERIFIED;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import shardproof.api.Event;
 import shardproof.api.Reply;
@@ -43,6 +44,18 @@ class RepeatedRequestsTest extends OnSite {
         site.call(forget);
 
         assertThat(verdicts(site.status())).containsOnly(VERIFIED);
+    }
+
+    @Test
+    void aKeyThatIsUsedAgainForOtherShardsGetsItsOwnRun() {
+        Function<Integer, Long> verify = shard -> site.call(new Request.Named<>(
+                        "nightly", new Request.Verify(site.job(), null, List.of(shard), false, false)))
+                .run();
+        long first = verify.apply(0);
+        site.finish(first);
+
+        assertThat(verdicts(site.finish(verify.apply(1))).get(1)).isEqualTo(VERIFIED);
+        assertThat(verify.apply(0)).isEqualTo(first);
     }
 
     @Test

@@ -152,8 +152,8 @@ class LineageTest {
     @Test
     void onlyTheDeploymentsOwnCheckpointShowsARollback() {
         Checkpoint real = current();
-        var lost =
-                List.of(new Checkpoint.Head("notes", real.heads().getFirst().root(), List.of("0".repeat(16)), false, List.of()));
+        var lost = List.of(new Checkpoint.Head(
+                "notes", real.heads().getFirst().root(), List.of("0".repeat(16)), false, List.of()));
         var forged = new Comparison(Standing.FORGED, List.of(), List.of());
 
         assertCompares(

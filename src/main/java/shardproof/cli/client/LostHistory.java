@@ -51,8 +51,8 @@ public final class LostHistory {
     }
 
     public String adviceForBundle() {
-        return "The bundle lacks obligations, acts or moves that this account has seen" + where() + ", so use a newer one. "
-                + wayOut();
+        return "The bundle lacks obligations, acts or moves that this account has seen" + where()
+                + ", so use a newer one. " + wayOut();
     }
 
     private String where() {

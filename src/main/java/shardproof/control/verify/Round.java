@@ -67,6 +67,7 @@ final class Round {
 
     /** The ledger drops a list of keys if an obligation has arrived since the advice was gathered. */
     private final long obligations;
+
     private final Set<String> erasures;
 
     private final Set<Integer> decided = new TreeSet<>();
@@ -344,8 +345,8 @@ final class Round {
     /** A decision that the ledger drops settles nothing, unless it has the same one already. */
     private void record(List<Decision> entry) {
         entry.stream()
-                .filter(decision -> decision.offences() != null
-                        || (decision.verdict() == Verdict.VERIFIED && !erasures.isEmpty()))
+                .filter(decision ->
+                        decision.offences() != null || (decision.verdict() == Verdict.VERIFIED && !erasures.isEmpty()))
                 .forEach(decision -> listed.add(decision.shard()));
         Outcome outcome = await(session.attempt(new VerdictCommand.Decide(
                 session.job.name(),
@@ -354,7 +355,7 @@ final class Round {
                 null,
                 obligations,
                 hooks.proofsOf(entry),
- List.copyOf(erasures))));
+                List.copyOf(erasures))));
         entry.stream()
                 .filter(decision -> outcome.shards().contains(decision.shard())
                         || decision.equals(

@@ -353,14 +353,12 @@ public record Erasing(
                 total.unlisted.isEmpty()
                         ? null
                         : StoredSelector.unlisted(id, session.state().job(), total.unlisted),
-                stamp);
+                stamp,
+                request.gone() ? AcceptedHomes.of(session, total.remainders) : null);
         var evidence = new EvidenceRemoval(environment, ledger, session.log, session.state());
         var log = new ErasureLog(session);
         if (!await(log.subtract(command, total.tallies))) {
             return Optional.empty();
-        }
-        if (request.gone()) {
-            await(AcceptedHomes.follow(log, total.remainders));
         }
         await(evidence.note());
         await(new ActShelf(session).tidy());

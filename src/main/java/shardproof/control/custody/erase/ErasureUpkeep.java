@@ -74,7 +74,8 @@ public final class ErasureUpkeep {
             return;
         }
         var log = new ErasureLog(scanned.session());
-        List<JobState> others = scanned.session().ledger.others(scanned.job().job().name());
+        List<JobState> others =
+                scanned.session().ledger.others(scanned.job().job().name());
         ErasedRows.Found found = await(find());
         SelectedSums pending = await(rows.pending());
         record(rows.made(), log);
@@ -168,7 +169,8 @@ public final class ErasureUpkeep {
                 Set.of(),
                 List.of(),
                 null,
-                scanned.session().environment.stamp(look.caller()));
+                scanned.session().environment.stamp(look.caller()),
+                null);
         Map<String, String> tallies =
                 await(new Tallies(scanned).ofRemainders(scanned.open().custody(), made));
         await(log.subtract(command, tallies));

@@ -5,6 +5,8 @@ import static shardproof.control.Site.archive;
 
 import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +23,9 @@ import shardproof.control.Auditor;
 import shardproof.control.Row;
 import shardproof.control.Site;
 import shardproof.control.WatchedStore;
+import shardproof.ledger.Ledger;
+import shardproof.log.Machine;
+import shardproof.log.local.LocalLog;
 import shardproof.rules.custody.Custody;
 
 /** An act has its whole effect although it is cut off and repeated, or comes in the middle of an audit. */
@@ -43,6 +48,43 @@ class InterruptedActTest extends OnErasures {
         passes();
         assertThat(first.warnings()).singleElement().asString().contains("notes");
         assertThat(second.warnings()).isEmpty();
+    }
+
+    @Test
+    void anAcceptanceMovesTheHomesInItsOwnEntry() throws Exception {
+        releaseAll();
+        site.move("archive", "moved");
+        site.write("job.yaml", Site.JOB.replace("archive/", "moved/"));
+        site.delete("moved/workspace=3");
+        site.verify();
+        String act = recorded(ask(null, true, false, 0)).id();
+        var killed = new Ledger();
+
+        LocalLog.read(site.path("state/ledger"), new Machine() {
+            @Override
+            public byte[] apply(byte[] entry) {
+                return killed.knowsAct(act) ? entry : killed.apply(entry);
+            }
+
+            @Override
+            public void snapshot(OutputStream out) {
+                killed.snapshot(out);
+            }
+
+            @Override
+            public void restore(InputStream in) {
+                killed.restore(in);
+            }
+
+            @Override
+            public byte[] recoveryEntry(String cause) {
+                return killed.recoveryEntry(cause);
+            }
+        });
+
+        assertThat(killed.state("notes").custody().open(0))
+                .singleElement()
+                .satisfies(owed -> assertThat(owed.home().path()).contains("/moved/"));
     }
 
     @Test

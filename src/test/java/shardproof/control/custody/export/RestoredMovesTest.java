@@ -1,8 +1,7 @@
 package shardproof.control.custody.export;
 
-import shardproof.api.UnavailableException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Request;
+import shardproof.api.UnavailableException;
 import shardproof.control.Auditor;
 import shardproof.control.Site;
 import shardproof.control.custody.erase.OnErasures;
