@@ -117,6 +117,7 @@ public sealed interface Request<R> {
      * @param first the id of the first audit of the same command. Files that it or a later one of them has read are skipped if
      *     they cannot touch this job's range.
      * @param reread the share of the known bytes to read again, above 0 and up to 1; null for all
+     * @param ownOnly start nothing if the audit would read a copy, and not the archive that owes the job's rows
      */
     @SuppressWarnings("ArrayRecordComponent")
     @Route("/v1/audit")
@@ -127,7 +128,8 @@ public sealed interface Request<R> {
             boolean detached,
             @JsonInclude(NON_EMPTY) Map<String, Place> places,
             @Nullable String first,
-            @Nullable Double reread)
+            @Nullable Double reread,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean ownOnly)
             implements Request<Reply.Auditing> {
         public Audit {
             places = requireNonNullElse(places, Map.of());
@@ -137,8 +139,19 @@ public sealed interface Request<R> {
             this(job, map, shards, detached, Map.of(), null, null);
         }
 
+        public Audit(
+                Job job,
+                byte @Nullable [] map,
+                @Nullable List<Integer> shards,
+                boolean detached,
+                Map<String, Place> places,
+                @Nullable String first,
+                @Nullable Double reread) {
+            this(job, map, shards, detached, places, first, reread, false);
+        }
+
         public Audit withPlaces(Map<String, Place> own) {
-            return new Audit(job, map, shards, detached, own, first, reread);
+            return new Audit(job, map, shards, detached, own, first, reread, ownOnly);
         }
     }
 

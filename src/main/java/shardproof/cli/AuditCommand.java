@@ -174,7 +174,7 @@ final class AuditCommand extends Subcommand {
 
     private AuditRun.Started start(Connection service, JobFile file) throws InterruptedException {
         return AuditRun.start(
-                service, new Request.Audit(file.job(), file.map(), chosen(file), false, Map.of(), first, reread));
+                service, new Request.Audit(file.job(), file.map(), chosen(file), false, Map.of(), first, reread, all));
     }
 
     /** Returns no exit code if the job has turned out to owe nothing, as when the audit's run has verified its placeholder obligations. */

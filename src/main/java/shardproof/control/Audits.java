@@ -20,6 +20,7 @@ import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.common.BadInputException;
 import shardproof.common.Json;
+import shardproof.common.Refusal;
 import shardproof.control.custody.audit.AuditName;
 import shardproof.control.custody.audit.VanishedSources;
 import shardproof.control.custody.proof.MapEdits;
@@ -103,6 +104,9 @@ final class Audits {
         boolean recorded = own
                 || (!request.detached()
                         && MoveRule.isDestination(read, kept.job(), owedBy(kept, shards), ledger.custodies()));
+        if (asked.ownOnly() && !recorded) {
+            return new Reply.Auditing(job, shards, null, ofCopy(kept, asked), false);
+        }
         var audit =
                 new Run.Audit(environment.randomId(), request.shards() == null, request.first(), reread(request, kept));
         Command.Stamp stamp = environment.stamp(caller.name());
@@ -123,6 +127,13 @@ final class Audits {
         long run = await(intake.appendFor(caller, new Command.Audit(job.name(), wanted), null));
         var name = AuditName.of(ledger.state(job.name()), job.archivePath(), run, audit.id());
         return new Reply.Auditing(job.withName(name.toString()), shards, run, null, recorded);
+    }
+
+    private static String ofCopy(JobState kept, Request.Audit asked) {
+        Refusal elsewhere = kept.places().refusal(Map.of("this command", asked.places()), PlaceRule.Folder::isArchive);
+        return elsewhere == null
+                ? "it would not read the archive that owes the job's rows"
+                : elsewhere.code() + ": " + elsewhere.reason();
     }
 
     /** An audit under another job file may have found a fault that the job's own scans lack, and only a new read can end that. */

@@ -30,6 +30,7 @@ import shardproof.control.custody.proof.KnownDamage;
 import shardproof.control.custody.release.Statements;
 import shardproof.control.service.JobHistory;
 import shardproof.control.service.ShardViews;
+import shardproof.control.tasks.UncheckedReads;
 import shardproof.job.Job;
 import shardproof.job.TopFolders;
 import shardproof.ledger.JobState;
@@ -239,7 +240,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
                 shards.isEmpty() ? List.of() : state.faults(),
                 shards.isEmpty() ? List.of() : state.strays().paths(),
                 state.strays().count(),
-                state.counters(),
+                UncheckedReads.shown(state.counters()),
                 null,
                 null,
                 null,

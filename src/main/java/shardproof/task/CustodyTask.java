@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
+import shardproof.job.ArchivePaths;
 import shardproof.job.Job;
 import shardproof.job.SideSettings;
 import shardproof.manifest.Page;
@@ -165,7 +166,7 @@ public sealed interface CustodyTask<R extends Result> extends Task<R> {
     /** Names one file of the folder, unless it has none outside {@code except}. It fails if the folder is at none of the known {@code places}. */
     @JsonTypeName("find-file")
     record FindFile(
-            String folder, List<Place> places, @Nullable String except) implements CustodyTask<Result.Named> {}
+            String folder, List<Place> places, @Nullable ArchivePaths except) implements CustodyTask<Result.Named> {}
 
     /** Finds a file of these pages whose footer has any of the job's {@code columns}. */
     @JsonTypeName("find-columns")

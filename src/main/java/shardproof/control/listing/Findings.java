@@ -91,7 +91,7 @@ public final class Findings {
 
     /** A scan whose page is lost cannot be compared, and so is forgotten too. */
     static CompletableFuture<Void> reportContradiction(
-            Session session, JobState other, ManifestResult.Contradicted found) {
+            Session session, String reader, JobState other, ManifestResult.Contradicted found) {
         Findings findings = new Findings(session);
         List<Span> spans = Stream.concat(found.pages().stream(), found.lost().stream())
                 .map(Page::span)
@@ -101,7 +101,7 @@ public final class Findings {
             return forgotten;
         }
         String cause = "%s: the job %s has read other content under the same version, or could not read its folder"
-                .formatted(found.path(), session.job.name());
+                .formatted(found.path(), reader);
         return CompletableFuture.allOf(forgotten, findings.doubt(other, new Refusal(Code.FILE_UNSTABLE, cause)));
     }
 

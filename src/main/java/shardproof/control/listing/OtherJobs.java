@@ -13,6 +13,7 @@ import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.tasks.Catalog;
 import shardproof.control.tasks.Session;
+import shardproof.control.tasks.UncheckedReads;
 import shardproof.job.FileRole;
 import shardproof.job.Layout;
 import shardproof.job.Locations;
@@ -44,20 +45,20 @@ public final class OtherJobs {
 
     /** Completes once each job that the latest reads contradict is in doubt. Reads that cannot be compared are tried again. */
     public static CompletableFuture<Void> crossCheck(Session session) {
-        List<Task.Files> reads = session.scans.takeUnchecked();
+        UncheckedReads.Batch batch = session.scans.unchecked.take();
+        List<Task.Files> reads = batch.reads();
         List<JobState> others = session.ledger.others(session.job.name());
         if (reads.isEmpty() || others.isEmpty()) {
+            session.scans.unchecked.ended(batch, true);
             return Futures.done();
         }
         // Of two jobs that read a file at once, at least one then finds the other's scan in the ledger.
         return session.settle()
                 .thenCompose(settled -> session.offLoop(() -> sharingFiles(session, others)))
                 .thenCompose(sharing -> Futures.each(sharing, other -> crossCheck(session, reads, other)))
-                .thenAccept(compared -> {
-                    if (!compared.contains(false)) {
-                        session.scans.checked(reads);
-                    }
-                });
+                .whenComplete((compared, failure) ->
+                        session.scans.unchecked.ended(batch, failure == null && !compared.contains(false)))
+                .thenRun(() -> {});
     }
 
     /** The jobs whose archives may overlap one of this job's folders, under any name. */
@@ -126,7 +127,7 @@ public final class OtherJobs {
                                                         : differing.entries()),
                                         nodes,
                                         false))
-                                .thenCompose(found -> Findings.reportContradiction(session, other, found))))
+                                .thenCompose(found -> Findings.reportContradiction(session, session.job.name(), other, found))))
                 .thenApply(compared -> !compared.contains(false));
     }
 
@@ -135,7 +136,7 @@ public final class OtherJobs {
     }
 
     /** As many as one {@link ManifestTask.CrossCheck} holds. */
-    public static List<List<Task.Files>> batches(List<Task.Files> reads) {
+    static List<List<Task.Files>> batches(List<Task.Files> reads) {
         List<List<Task.Files>> batches = new ArrayList<>();
         int room = 0;
         for (Task.Files files : reads) {

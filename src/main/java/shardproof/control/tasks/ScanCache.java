@@ -5,7 +5,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -60,11 +59,9 @@ public final class ScanCache {
     /** By owner and first path, the id of the latest scan. It is filled from the ledger when first needed. */
     private @Nullable Map<Integer, NavigableMap<String, String>> latest;
 
-    /** The reads that have yet to be held against other jobs': a scan's page, or the list of a chunk that failed. */
-    private final Set<Task.Files> unchecked = new LinkedHashSet<>();
+    public final UncheckedReads unchecked;
 
     private final Map<String, Flight> flights = new HashMap<>();
-    private final Set<String> checkedPages = new HashSet<>();
 
     /** The archive's scans as the ledger had them when this run first needed them. Those since are among the {@link #latest}. */
     private @Nullable Catalog before;
@@ -102,6 +99,7 @@ public final class ScanCache {
         this.results = results;
         this.state = state;
         earlier = new SkipOffers(session.ledger, state);
+        unchecked = new UncheckedReads(session.ledger, results, state);
         tallies = !state.temporary()
                 && state.runs().values().stream().anyMatch(run -> run.audit() != null)
                 && state.custody().lacksTallies();
@@ -128,8 +126,7 @@ public final class ScanCache {
     void unload() {
         latest = null;
         before = null;
-        unchecked.clear();
-        checkedPages.clear();
+        unchecked.unload();
     }
 
     /** Begins a scan that no round has planned yet. If it fails before one asks for it, it runs again. */
@@ -151,7 +148,7 @@ public final class ScanCache {
         Chunk chunk = files.chunk();
         ScanResult.Scanned scanned = scanned(chunk);
         if (scanned != null) {
-            noteRead(scanned);
+            unchecked.add(scanned);
             return CompletableFuture.completedFuture(scanned);
         }
         Ref list = files.list();
@@ -189,7 +186,7 @@ public final class ScanCache {
                             && TaskFailedException.of(failure) instanceof Result.Refused refused) {
                         report(chunk, refused.refusals());
                         if (refused.refusals().stream().anyMatch(ScanCache::concernsEveryJob)) {
-                            unchecked.add(new Task.Files(chunk, null, list));
+                            unchecked.addFailed(new Task.Files(chunk, null, list));
                         }
                     }
                 })
@@ -257,7 +254,10 @@ public final class ScanCache {
         });
     }
 
-    /** A task from before a finding or a rolling audit may still report, even to a later leader, so those after it have other ids. */
+    /**
+     * A task from before a finding, a rolling audit or the run that dates its reads may still report, even to a later leader. So
+     * those after it have other ids.
+     */
     private String taskId(String id, Chunk chunk) {
         JobState now = chunk.owner() == FileRole.ARCHIVE ? session.ledger.find(session.job.name()) : null;
         if (now == null) {
@@ -268,8 +268,10 @@ public final class ScanCache {
                 .filter(audit -> audit.reread() != null)
                 .map(Run.Audit::id)
                 .toList();
-        String sinceFinding = now.doubts() == 0 ? id : Json.sha256(id, now.doubts());
-        return rolling.isEmpty() ? sinceFinding : Json.sha256(sinceFinding, rolling);
+        SortedMap<Long, Run> runs = now.readyRuns();
+        return runs.isEmpty()
+                ? session.environment.randomId()
+                : Json.sha256(id, now.doubts(), runs.firstKey(), rolling);
     }
 
     /**
@@ -301,6 +303,7 @@ public final class ScanCache {
                 || (offer != null && !offer.stillCovers(outcome.scan()))) {
             throw new Overtaken();
         }
+        unchecked.countScan();
         // A faulty file may be sound at the next try, so a partial scan never stands in for its task.
         if (!flight.overtaken && outcome instanceof ScanResult.Scanned scan) {
             results.keep(keptId(scan), new KeptResult(scan.chunk().owner(), scan, flight.readAtMillis));
@@ -338,24 +341,6 @@ public final class ScanCache {
     /** Whether a fault says something of a file's bytes. Any other may be a mistake in the job file. */
     public static boolean concernsEveryJob(Refusal fault) {
         return fault.code().isOfAFilesBytes();
-    }
-
-    /** The reads since the last call, without the scans that were {@link #checked} before. */
-    public List<Task.Files> takeUnchecked() {
-        List<Task.Files> reads = List.copyOf(unchecked);
-        unchecked.clear();
-        return reads;
-    }
-
-    /** Notes that these reads have been held against every other job's. */
-    public void checked(List<Task.Files> reads) {
-        reads.stream().map(Task.Files::page).filter(Objects::nonNull).forEach(checkedPages::add);
-    }
-
-    private void noteRead(ScanResult.Scanned scan) {
-        if (!checkedPages.contains(scan.page())) {
-            unchecked.add(new Task.Files(scan.chunk(), scan.page(), null));
-        }
     }
 
     public ScanResult.@Nullable Scanned scanned(Chunk chunk) {
@@ -424,13 +409,11 @@ public final class ScanCache {
     private void finished(ScanResult.ScanOutcome outcome, @Nullable Kept base, Flight flight) {
         ScanResult.Scanned scan = outcome.scan();
         // A chunk that was read again may have gone back to bytes that another job has not seen.
-        checkedPages.remove(scan.page());
-        if (scan.extents() != null
-                && scan.extents().noFileRead()
-                && (base == null || checkedPages.contains(base.scan().page()))) {
-            checkedPages.add(scan.page());
-        }
-        noteRead(scan);
+        unchecked.setChecked(scan, false);
+        unchecked.setChecked(
+                scan,
+                scan.extents() != null && scan.extents().noFileRead() && (base == null || unchecked.isChecked(base.scan())));
+        unchecked.add(scan);
         int owner = scan.chunk().owner();
         String id = outcome instanceof ScanResult.Partial ? partialId(scan) : keptId(scan);
         if (outcome instanceof ScanResult.Partial partial) {

@@ -25,6 +25,7 @@ import shardproof.reconcile.Verdict;
  * @param damage by shard, the name in the evidence of the list of its damaged tenants
  * @param oldestRead since when all files have been read, if the audit has read only a share of them
  * @param onlyRetired whether all its shards were retired, so that it compared nothing. Earlier versions did not record this.
+ * @param findingsBefore for an audit that has followed a move, what the ledger had against that archive when it began; absent before format 13
  */
 public record AuditReport(
         String id,
@@ -41,7 +42,8 @@ public record AuditReport(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Open> erasures,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, String> damage,
         @Nullable String oldestRead,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean onlyRetired) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean onlyRetired,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> findingsBefore) {
 
     public AuditReport {
         archiveAt = List.copyOf(Objects.requireNonNullElse(archiveAt, List.of()));
@@ -49,6 +51,7 @@ public record AuditReport(
         warnings = List.copyOf(warnings);
         erasures = List.copyOf(Objects.requireNonNullElse(erasures, List.of()));
         damage = ImmutableSortedMap.copyOf(Objects.requireNonNullElse(damage, Map.<Integer, String>of()));
+        findingsBefore = ImmutableSortedMap.copyOf(Objects.requireNonNullElse(findingsBefore, Map.<String, Long>of()));
     }
 
     /** A new report. */
@@ -82,7 +85,13 @@ public record AuditReport(
                 erasures,
                 damage,
                 oldestRead,
-                !shards.isEmpty() && shards.stream().allMatch(Finding::isRetired));
+                !shards.isEmpty() && shards.stream().allMatch(Finding::isRetired),
+                Map.of());
+    }
+
+    public AuditReport withFindingsBefore(Map<String, Long> counts) {
+        return new AuditReport(
+                id, by, startedAt, at, archivePath, archiveAt, keptUntil, own, wholeJob, shards, warnings, erasures, damage, oldestRead, onlyRetired, counts);
     }
 
     /** An open erasure, with the rows that it has yet to take, if those are known. */

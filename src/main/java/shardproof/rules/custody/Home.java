@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Shared;
+import shardproof.job.ArchivePaths;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.job.SideSettings;
@@ -62,6 +63,10 @@ public record Home(
     /** Its top folder, with every known name of its store. */
     public StoreRule.Side side() {
         return StoreRule.Side.recorded(folder(), settings.at(), place);
+    }
+
+    public ArchivePaths paths() {
+        return new ArchivePaths(folder(), speltOut());
     }
 
     /** Whether a path lies below the top folder, under a name that the archive skips. */

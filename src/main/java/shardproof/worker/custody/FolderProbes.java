@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import shardproof.common.Code;
+import shardproof.job.ArchivePaths;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
 import shardproof.store.local.LocalIds;
@@ -32,9 +33,10 @@ final class FolderProbes {
                 throw ArchiveProbes.refuse(Code.PLACE_DIFFERS, task.folder() + ": a worker finds it in another store");
             }
             List<String> found = new ArrayList<>();
-            if (!store.lacks(task.folder())) {
+            ArchivePaths except = task.except();
+            if ((except == null || !except.hasAllOf(task.folder())) && !store.lacks(task.folder())) {
                 store.listing().visit(task.folder(), PathRange.ALL, file -> {
-                    if (task.except() == null || !file.path().startsWith(task.except())) {
+                    if (except == null || !except.has(file.path())) {
                         found.add(file.path());
                     }
                     return found.isEmpty();

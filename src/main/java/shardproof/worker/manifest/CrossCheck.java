@@ -3,7 +3,6 @@ package shardproof.worker.manifest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -46,20 +45,17 @@ record CrossCheck(TaskContext context, Manifests manifests) {
         Scratch scratch = context.scratchOf(task.otherJob());
         List<Task.Files> reads = task.read();
         if (task.samePaths()) {
-            Set<Page> alike =
-                    Set.copyOf(Sets.intersection(Set.copyOf(Lists.transform(reads, CrossCheck::pageOf)), pages));
-            reads = reads.stream()
-                    .filter(files -> !alike.contains(pageOf(files)))
-                    .toList();
-            pages.removeAll(alike);
+            pages.removeAll(Set.copyOf(Lists.transform(reads, CrossCheck::pageOf)));
             pages.retainAll(Set.copyOf(new PagesByPath(List.copyOf(pages))
                     .overlapping(Lists.transform(reads, files -> files.chunk().span()))));
+            var others = new PagesByPath(List.copyOf(pages));
+            reads = reads.stream()
+                    .filter(files -> !others.overlapping(List.of(files.chunk().span())).isEmpty())
+                    .toList();
         }
+        // A scan whose page is lost says nothing any more.
         long[] read = task.samePaths()
-                ? marks(
-                        pages.isEmpty() ? List.of() : reads,
-                        files -> ScanPages.ofAnyJob(
-                                context.evidence, scratch, pageOf(files).sha256()))
+                ? marks(reads, files -> entries(pageOf(files), scratch).orElse(List.of()))
                 : marks(reads, files -> manifests.part(files).source().read());
         List<Page> contradicted = new ArrayList<>();
         List<Page> lost = new ArrayList<>();

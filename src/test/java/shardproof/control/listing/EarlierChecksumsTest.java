@@ -15,6 +15,7 @@ import shardproof.common.Code;
 import shardproof.control.Auditor;
 import shardproof.control.OnSite;
 import shardproof.control.Row;
+import shardproof.control.Site;
 import shardproof.control.WatchedStore.Moment;
 import shardproof.ledger.Ledger;
 import shardproof.log.local.LocalLog;
@@ -56,6 +57,26 @@ class EarlierChecksumsTest extends OnSite {
         assertThat(hasHadDoubt()).isEqualTo(rots);
         Code refusal = site.release(1, certificate).code();
         assertThat(refusal != null).isEqualTo(rots);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anotherJobsReadCountsAlthoughItsRunNeverEnded(boolean rots) throws Exception {
+        site.verify();
+        String certificate = site.certificate(1);
+        rotIf(rots);
+        site.write("job.yaml", Site.JOB.replace("notes", "other").replace("source/", "slow/"));
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            site.write(Site.source(workspace).replace("source/", "slow/"), Row.all(workspace));
+        }
+        site.store.once(Moment.BEFORE_READ, "/slow/", 1, EarlierChecksumsTest::awaitInterruption);
+        site.start(false, false);
+        Site.await(() -> site.counter("filesRead") >= Site.WORKSPACES + 4 && site.counter("scanTasks") >= Site.SHARDS);
+        site.call(new Request.Cancel("other"));
+        site.close();
+
+        site.write("job.yaml", Site.JOB);
+        assertThat(site.release(1, certificate).code()).isEqualTo(rots ? Code.ARCHIVE_IN_DOUBT : null);
     }
 
     private boolean hasHadDoubt() throws IOException {

@@ -92,4 +92,37 @@ class LateReportTest extends OnSite {
             }
         }
     }
+
+    @Test
+    void norIsItDatedByALaterRun() throws Exception {
+        String file = site.path(archive(1)).toString();
+        var first = new CompletableFuture<Report>();
+        var cancelled = new CompletableFuture<Void>();
+        Worker.Runner runner = (given, context, beforeFile) -> {
+            Report report = TaskRunner.run(given, context, beforeFile);
+            if (given.task() instanceof ScanTask.Scan scan
+                    && scan.chunk().span().holds(file)
+                    && first.complete(report)) {
+                cancelled.join();
+            }
+            return report;
+        };
+        try (LoneLeader leader = new LoneLeader(site)) {
+            Api api = new DirectApi(leader.control, request -> request);
+            site.use(api);
+            try (var _ = Worker.start(
+                    "test", api, site.store, site.path("spool"), 3, Executors.newCachedThreadPool(), runner)) {
+                site.start(false, false);
+                Report late = first.join();
+                api.call(new Request.Cancel("notes"));
+                api.call(new Request.Finish("cut-off", List.of(late)));
+                cancelled.complete(null);
+                site.takeReads();
+
+                site.verify();
+
+                assertThat(site.takeReads()).contains(archive(1));
+            }
+        }
+    }
 }

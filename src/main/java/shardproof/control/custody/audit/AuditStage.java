@@ -20,6 +20,7 @@ import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.custody.erase.TenantAudit;
 import shardproof.control.custody.proof.ArchiveProofs;
+import shardproof.control.custody.proof.KnownDamage;
 import shardproof.control.custody.release.ArchiveExpiry;
 import shardproof.control.listing.LiveArchive;
 import shardproof.control.runtime.TaskFailedException;
@@ -62,6 +63,10 @@ public final class AuditStage {
     private final Session session;
     private final List<Run> audits;
     private final boolean anyWhole;
+
+    /** See {@link KnownDamage#findings}. They are counted before the first read. */
+    private final Map<String, Long> findingsBefore;
+
     private Map<Integer, Refusal> vanished = Map.of();
     private int rounds;
     private @Nullable Examination seen;
@@ -76,6 +81,9 @@ public final class AuditStage {
         audits = new ArrayList<>();
         runs.forEach(run -> Stream.ofNullable(run.audit()).forEach(_ -> audits.add(run)));
         anyWhole = audits.stream().anyMatch(run -> requireNonNull(run.audit()).wholeJob());
+        findingsBefore = audits.isEmpty() || !session.state().temporary()
+                ? Map.of()
+                : new KnownDamage(session.ledger.states()).findings(kept(), session.state().archive());
     }
 
     /** Whether an audit waits for a round that reads the archive, or finds that it cannot be read. */
@@ -210,7 +218,8 @@ public final class AuditStage {
                 tenants.damage(),
                 last == null || audit.reread() == null
                         ? null
-                        : last.oldestRead(Instant.parse(run.stamp().at())).toString());
+                        : last.oldestRead(Instant.parse(run.stamp().at())).toString())
+                .withFindingsBefore(followsMove(run.shards()) ? findingsBefore : Map.of());
     }
 
     private Finding finding(int shard, Custody custody, boolean wholeJob, @Nullable String note) {

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.control.listing.LaterReads;
 import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.TaskFailures;
 import shardproof.control.tasks.SecondLook;
 import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
@@ -279,19 +281,27 @@ public final class HomeProofs {
                 .flatMap(owed -> lineage(owed).stream())
                 .map(Provable::id)
                 .collect(Collectors.toSet());
-        List<Provable> unreviewed = sound.stream()
-                .filter(owed -> !damage.isVerifiedSinceProof(owed))
-                .flatMap(owed -> lineage(owed).stream())
+        // A reader that has ended its round has told each job whose verdict stands.
+        var reads = new LaterReads(session);
+        List<JobState> readers = Stream.concat(
+                        reads.unchecked(home.folder()).stream(),
+                        sound.stream().allMatch(damage::isVerifiedSinceProof) ? Stream.empty() : damage.readersOf(home).stream())
+                .distinct()
                 .toList();
-        return new LaterReads(session, damage)
-                .contradicted(home, unreviewed)
-                .thenApply(nodes -> sound.stream()
-                        .flatMap(owed -> lineage(owed).stream())
-                        .filter(record -> !barred.contains(record.id())
-                                && (record.home().node() == null
-                                        || !nodes.contains(record.home().node())))
-                        .map(Provable::id)
-                        .collect(Collectors.toSet()));
+        List<Provable> records = sound.stream()
+                .flatMap(owed -> lineage(owed).stream())
+                .filter(record -> !barred.contains(record.id()))
+                .toList();
+        List<String> nodes = records.stream()
+                .flatMap(record -> Stream.ofNullable(record.home().node()))
+                .distinct()
+                .toList();
+        return Futures.each(
+                        nodes.isEmpty() ? List.<JobState>of() : readers,
+                        reader -> TaskFailures.ignore(reads.contradict(reader, home.folder(), nodes), true))
+                .thenApply(found -> found.contains(true)
+                        ? Set.of()
+                        : records.stream().map(Provable::id).collect(Collectors.toSet()));
     }
 
     private ProofTask.Without excludedIn(String folder) {

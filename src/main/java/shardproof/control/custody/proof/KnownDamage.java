@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.job.SideSettings;
 import shardproof.ledger.JobState;
@@ -53,11 +55,40 @@ public final class KnownDamage {
         }
         JobState owner = byName.get(owed.job());
         return !isVerifiedSinceProof(owed)
-                && (readersOf(home).stream().anyMatch(job -> job.doubts() > 0)
+                && (hasUnansweredFindings(owed, home)
                         || !sightingsIn(home).isEmpty()
                         || (owner != null
                                 && owed.shard() < owner.shards().size()
                                 && owner.shard(owed.shard()).verdict() == Verdict.MISMATCH));
+    }
+
+    /**
+     * By a job's id, how often it has doubted the archive. A restore, a recovery or a revoked worker may have cost the {@code owner} a
+     * finding, so those count too.
+     */
+    public Map<String, Long> findings(@Nullable JobState owner, Home home) {
+        Map<String, Long> counts = new TreeMap<>();
+        readersOf(home).stream()
+                .filter(job -> job.doubts() > 0)
+                .forEach(job -> counts.put(job.context().id(), job.doubts()));
+        if (owner != null && (owner.restored() || owner.readings() > 0)) {
+            counts.merge(owner.context().id(), 1 + owner.readings() + owner.archiveReads(), Long::sum);
+        }
+        return counts;
+    }
+
+    /** No verdict of their own job answers for rows that have migrated, but an audit does that has read them all since. */
+    private boolean hasUnansweredFindings(Obligation owed, Home home) {
+        JobState owner = byName.get(owed.job());
+        var counts = findings(owner, home).entrySet();
+        return !counts.isEmpty()
+                && (owner == null
+                        || owner.audits().stream()
+                                .filter(report -> report.oldestRead() == null
+                                        && report.archivePath().equals(home.path())
+                                        && report.findingsBefore().entrySet().containsAll(counts))
+                                .flatMap(report -> report.shards().stream())
+                                .noneMatch(found -> found.shard() == owed.shard() && found.passes()));
     }
 
     /** Whether a verdict stands on the files of the obligation's last proof. Any other content that a job reads there ends that. */

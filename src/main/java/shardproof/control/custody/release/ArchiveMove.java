@@ -1,7 +1,9 @@
 package shardproof.control.custody.release;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,14 +14,15 @@ import shardproof.common.BadInputException;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.tasks.Session;
+import shardproof.job.ArchivePaths;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.ledger.JobState;
 import shardproof.rules.PinRule;
 import shardproof.rules.custody.Home;
+import shardproof.rules.custody.Overlap;
 import shardproof.store.Place;
-import shardproof.store.Stores;
 import shardproof.task.CustodyTask;
 
 /** Audits follow a job's archive, so one look at a backup must not turn them away from the archive that owes the rows. */
@@ -34,21 +37,28 @@ public final class ArchiveMove {
     public static CompletableFuture<?> requireVacated(Session session, Job next, Map<String, Place> client) {
         JobState state = session.state();
         String folder = Locations.topFolder(next.archivePath());
-        if (folder.equals(Locations.topFolder(state.job().archivePath()))
-                && !PinRule.moved(state.pins(), state.job(), next).contains(FileRole.ARCHIVE)) {
+        Home target = Home.of(next, client.containsKey(folder) ? client.get(folder).name() : null, null);
+        Home named = state.home(null);
+        boolean edited = !Home.of(next, null, null).holds(Home.of(state.job(), null, null))
+                || PinRule.moved(state.pins(), state.job(), next).contains(FileRole.ARCHIVE);
+        // A job's pin shows that a run was allowed to take it there. A bundle brings none.
+        if (!edited && isPlaced(named)) {
             return completedFuture(List.of());
         }
-        Home target =
-                Home.of(next, client.containsKey(folder) ? client.get(folder).name() : null, null);
-        List<CustodyTask.FindFile> searches = state.custody().open().stream()
+        List<Home> homes = state.custody().open().stream()
                 .filter(owed -> !owed.isBlank())
                 .map(owed -> owed.home().withNode(null))
                 .distinct()
-                .flatMap(home -> Stream.ofNullable(searchOf(home, target)))
-                .distinct()
+                .filter(home -> edited || home.folder().equals(folder))
+                .map(home -> !isPlaced(home) && home.folder().equals(named.folder()) && sameProfile(home, named)
+                        ? new Home(home.path(), home.settings().withAt(named.settings().at()), named.place(), null)
+                        : home)
                 .toList();
+        Map<CustodyTask.FindFile, Home> searches = new LinkedHashMap<>();
+        homes.forEach(home -> Stream.ofNullable(searchOf(home, target, edited))
+                .forEach(search -> searches.put(search, home)));
         return Futures.each(
-                searches,
+                searches.keySet(),
                 search -> TaskFailures.ignore(
                                 session.run(search)
                                         .thenApply(found -> found.names().isEmpty()),
@@ -57,44 +67,58 @@ public final class ArchiveMove {
                             if (!vacated) {
                                 throw new BadInputException(
                                         "the job " + next.name() + " owes rows in "
-                                                + describe(search.folder(), search.places())
+                                                + describe(requireNonNull(searches.get(search)), target)
                                                 + ", which still has files or cannot be listed. To test the copy in "
-                                                + describe(folder, placesOf(target))
+                                                + describe(target, requireNonNull(searches.get(search)))
                                                 + ", run audit with this job file. To make it the archive that later audits read, add --moved");
                             }
                         }));
     }
 
-    /** Null if the whole home stays in the archive. */
-    private static CustodyTask.@Nullable FindFile searchOf(Home home, Home target) {
-        String except = isElsewhere(home, target) ? null : target.folder();
-        return except != null && home.folder().startsWith(except)
+    /** Null if the whole home is known to stay in the archive. */
+    private static CustodyTask.@Nullable FindFile searchOf(Home home, Home target, boolean edited) {
+        Overlap stores = Overlap.of(home.side(), target.side());
+        if (stores == Overlap.APART || (stores == Overlap.UNKNOWN && namesOtherStore(home, target))) {
+            return new CustodyTask.FindFile(home.folder(), placesOf(home), null);
+        }
+        ArchivePaths kept = edited ? keptPaths(home, target) : new ArchivePaths(home.folder(), Map.of());
+        // If the client does not know the archive's place, a worker has to find it at the home's.
+        return kept.hasAllOf(home.folder()) && (isPlaced(target) || !isPlaced(home))
                 ? null
-                : new CustodyTask.FindFile(home.folder(), placesOf(home), except);
+                : new CustodyTask.FindFile(home.folder(), placesOf(home), kept);
     }
 
-    /** Whether equal paths name other files in the two. Without both places, only another profile shows that. */
-    private static boolean isElsewhere(Home home, Home target) {
-        // The name of a local place includes the mounts below its folder, so those of two folders do not compare.
-        if (!Stores.isRemote(home.folder()) && !home.folder().equals(target.folder())) {
-            return false;
-        }
-        List<Place> before = placesOf(home);
-        List<Place> after = placesOf(target);
-        return (before.isEmpty() || after.isEmpty())
-                ? !Objects.equals(home.settings().profile(), target.settings().profile())
-                : before.stream()
-                        .noneMatch(old -> after.stream().anyMatch(next -> next.admits(old) || old.admits(next)));
+    /** The folders that both patterns spell out leave nothing behind, although other archives may lie beside them. */
+    private static ArchivePaths keptPaths(Home home, Home target) {
+        return home.paths().speltOut().entrySet().containsAll(target.paths().speltOut().entrySet())
+                ? new ArchivePaths(target.folder(), Map.of())
+                : target.paths();
+    }
+
+    /** Without both places, only the job file can tell. */
+    private static boolean namesOtherStore(Home home, Home target) {
+        return isPlaced(home)
+                ? !isPlaced(target) && !sameProfile(home, target)
+                : !sameProfile(home, target) || !target.settings().at().isEmpty();
+    }
+
+    private static boolean sameProfile(Home one, Home other) {
+        return Objects.equals(one.settings().profile(), other.settings().profile());
+    }
+
+    private static boolean isPlaced(Home home) {
+        return !placesOf(home).isEmpty();
     }
 
     private static List<Place> placesOf(Home home) {
-        List<String> at = home.settings().at();
-        return (at.isEmpty() ? Stream.ofNullable(home.place()) : at.stream())
-                .map(Place::new)
+        return home.side().places().stream()
+                .filter(place -> !place.equals(Place.UNKNOWN))
                 .toList();
     }
 
-    private static String describe(String folder, List<Place> places) {
-        return places.isEmpty() ? folder : folder + " at " + places.getFirst();
+    /** By its whole pattern if that is what tells it from the other. */
+    private static String describe(Home home, Home other) {
+        String path = home.folder().equals(other.folder()) && !home.path().equals(other.path()) ? home.path() : home.folder();
+        return isPlaced(home) ? path + " at " + placesOf(home).getFirst() : path;
     }
 }

@@ -9,6 +9,7 @@ import shardproof.api.Request;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.listing.ChangeDetector;
+import shardproof.control.listing.LaterReads;
 import shardproof.control.scans.ListingSnapshot;
 import shardproof.job.FileRole;
 import shardproof.ledger.JobState;
@@ -25,7 +26,9 @@ record ListingStep(Candidates candidates, ChangeDetector detector) {
                         .map(Request.Claim::shard)
                         .filter(candidates::isShard)
                         .collect(Collectors.toSet()));
-        return detector.listForGate(scope, candidates.caller, this::inspect);
+        return new LaterReads(candidates.session)
+                .reviewVerdicts()
+                .thenCompose(reviewed -> detector.listForGate(scope, candidates.caller, this::inspect));
     }
 
     /** Returns whether a deletion could still follow. */

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Event;
 import shardproof.api.JobStatus;
+import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.common.BadInputException;
+import shardproof.common.Code;
 import shardproof.common.Json;
 import shardproof.control.OnNodes;
 import shardproof.control.Row;
@@ -113,6 +117,75 @@ class ArchiveMoveTest extends OnRestores {
         showArchiveAt(MIRROR);
         assertThat(Site.verdicts(submit(withArchiveAt(MIRROR, FILER), false))).containsOnly(Verdict.VERIFIED);
         assertThat(history()).doesNotContain("MOVED");
+    }
+
+    @Test
+    void soIsABackupBesideTheArchivesOwnFolders() throws Exception {
+        site.delete("archive");
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            for (String copy : List.of("live", "backup")) {
+                site.write(Site.archive(workspace).replace("part", "copy=" + copy + "/part"), Row.all(workspace));
+            }
+        }
+        String job = Site.JOB + "range: {column: id, from: 0, before: 9}\n";
+        site.write("job.yaml", job.replace("{workspace}/", "{workspace}/copy=live/"));
+        assertThat(Site.verdicts(site.verifyAndRelease())).containsOnly(Verdict.VERIFIED);
+        String edited = job.replace("{workspace}/", "{workspace}/copy=backup/");
+
+        assertThatThrownBy(() -> submit(edited, false)).hasMessageContaining("--moved");
+
+        assertThat(Site.verdicts(submit(edited, true))).containsOnly(Verdict.VERIFIED);
+        assertThat(history()).contains("MOVED");
+    }
+
+    @Test
+    void toSkipStrayFilesIsNoMove() throws Exception {
+        site.verifyAndRelease();
+        site.write("archive/staging/part", "half written");
+
+        assertThat(Site.verdicts(submit(Site.JOB.replace("archive:", "archive:\n  skip: [staging]"), false)))
+                .containsOnly(Verdict.VERIFIED);
+    }
+
+    /** A client that has no access to the archive sends no place. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoredJobKeepsTheStoreOfItsArchive(boolean clientKnows) throws Exception {
+        releaseOnTheFiler();
+        restoreAt(MIRROR);
+        Map<String, Place> places = clientKnows ? Map.of(site.path("archive") + "/", MIRROR) : Map.of();
+        var request = new Request.Verify(site.job(), null, site.job().shards(), false, false).withPlaces(places);
+
+        assertThatThrownBy(() -> site.call(request)).hasMessageContainingAll(FILER.name(), "--moved");
+
+        showArchiveAt(FILER);
+        assertThat(Site.verdicts(submit(OnNodes.JOB, false))).containsOnly(Verdict.VERIFIED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAuditOfEveryJobReadsNoMirror(boolean restored) throws Exception {
+        releaseOnTheFiler();
+        if (restored) {
+            restoreAt(FILER);
+        }
+        var request = new Request.Audit(site.job(), null, null, false, Map.of(), null, null, true);
+        String folder = site.path("archive") + "/";
+
+        showArchiveAt(MIRROR);
+        Reply.Auditing refused = site.call(request.withPlaces(Map.of(folder, MIRROR)));
+        assertThat(refused.run()).isNull();
+        assertThat(refused.obstacle()).contains(Code.PLACE_DIFFERS.toString());
+
+        showArchiveAt(FILER);
+        assertThat(site.call(request.withPlaces(Map.of(folder, FILER))).run()).isNotNull();
+    }
+
+    private void restoreAt(Place place) throws IOException {
+        byte[] export = site.call(new Request.Export("notes")).bytes();
+        showArchiveAt(place);
+        site.delete("state/ledger");
+        site.call(new Request.Import(export));
     }
 
     private void releaseOnTheFiler() throws IOException {

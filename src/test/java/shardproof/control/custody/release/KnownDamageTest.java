@@ -22,6 +22,7 @@ import shardproof.control.OnNodes;
 import shardproof.control.OnSite;
 import shardproof.control.Row;
 import shardproof.control.Site;
+import shardproof.control.WatchedStore;
 import shardproof.store.Place;
 
 /** What one job has seen of an archive counts for every job whose rows lie there, and for no other store. */
@@ -88,6 +89,37 @@ class KnownDamageTest extends OnSite {
         assertThat(new Auditor(site).audit(List.of(0)).lastAudit().passed()).isTrue();
 
         assertThat(releaseBackup().code()).isEqualTo(rots ? Code.RELEASED_ROWS_AT_RISK : null);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRestoredLedgerMayHaveLostAFindingAndSoBelievesNoVersion(boolean rots) throws Exception {
+        site.verifyAndRelease();
+        site.delete("source");
+        rotIf(rots, archive(1));
+        byte[] export = site.call(new Request.Export("notes")).bytes();
+        site.close();
+        site.delete("state/ledger");
+        site.call(new Request.Import(export));
+
+        assertThat(releaseBackup().code()).isEqualTo(rots ? Code.RELEASED_ROWS_AT_RISK : null);
+    }
+
+    @Test
+    void anAuditOfMigratedRowsAnswersAnEarlierDoubt() throws Exception {
+        release();
+        site.store.always(WatchedStore.Moment.BEFORE_READ, cold(1), () -> {
+            throw new IOException(cold(1) + ": 403 Forbidden");
+        });
+        new Auditor(site).audit(null);
+        site.store.behave();
+        assertThat(new Auditor(site).audit(null).lastAudit().passed()).isTrue();
+        site.write("job.yaml", Site.JOB);
+        assertThat(new Auditor(site).audit(null).lastAudit().passed()).isTrue();
+        site.takeReads();
+
+        assertThat(releaseBackup().code()).isNull();
+        assertThat(site.takeReads()).noneMatch(file -> file.startsWith("cold/"));
     }
 
     @Test
