@@ -30,8 +30,11 @@ public record LaterReads(Session session) {
                 nodes.isEmpty() || own.doubt() != null ? List.<JobState>of() : unchecked(folder),
                 reader -> compare(reader, folder, nodes)
                         .thenCompose(all -> Futures.each(
-                                all.stream().filter(found -> found.path() != null).toList(),
-                                found -> Findings.reportContradiction(session, reader.job().name(), own, found))));
+                                all.stream()
+                                        .filter(found -> found.path() != null)
+                                        .toList(),
+                                found -> Findings.reportContradiction(
+                                        session, reader.job().name(), own, found))));
     }
 
     /** The jobs that may have read files of the folder, and have not held all their reads against the others'. */
@@ -49,13 +52,15 @@ public record LaterReads(Session session) {
 
     private CompletableFuture<List<ManifestResult.Contradicted>> compare(
             JobState reader, String folder, List<String> nodes) {
-        return session.offLoop(() -> UncheckedReads.keptBy(session.ledger, reader.job().name()).stream()
-                        .filter(files -> files.chunk().span().mayHoldFilesOf(folder))
-                        .sorted(Comparator.comparing(files -> files.chunk().span().first()))
-                        .toList())
+        return session.offLoop(
+                        () -> UncheckedReads.keptBy(session.ledger, reader.job().name()).stream()
+                                .filter(files -> files.chunk().span().mayHoldFilesOf(folder))
+                                .sorted(Comparator.comparing(
+                                        files -> files.chunk().span().first()))
+                                .toList())
                 .thenCompose(reads -> Futures.each(
                         OtherJobs.batches(reads),
-                        batch -> session.run(
-                                new ManifestTask.CrossCheck(batch, reader.context().id(), List.of(), nodes, true))));
+                        batch -> session.run(new ManifestTask.CrossCheck(
+                                batch, reader.context().id(), List.of(), nodes, true))));
     }
 }

@@ -127,7 +127,8 @@ public final class OtherJobs {
                                                         : differing.entries()),
                                         nodes,
                                         false))
-                                .thenCompose(found -> Findings.reportContradiction(session, session.job.name(), other, found))))
+                                .thenCompose(found ->
+                                        Findings.reportContradiction(session, session.job.name(), other, found))))
                 .thenApply(compared -> !compared.contains(false));
     }
 

@@ -412,7 +412,9 @@ public final class ScanCache {
         unchecked.setChecked(scan, false);
         unchecked.setChecked(
                 scan,
-                scan.extents() != null && scan.extents().noFileRead() && (base == null || unchecked.isChecked(base.scan())));
+                scan.extents() != null
+                        && scan.extents().noFileRead()
+                        && (base == null || unchecked.isChecked(base.scan())));
         unchecked.add(scan);
         int owner = scan.chunk().owner();
         String id = outcome instanceof ScanResult.Partial ? partialId(scan) : keptId(scan);

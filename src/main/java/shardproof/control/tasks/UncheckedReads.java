@@ -82,7 +82,10 @@ public final class UncheckedReads {
         underWay--;
         behind |= !allCompared;
         if (allCompared) {
-            batch.reads().stream().map(Task.Files::page).filter(Objects::nonNull).forEach(checkedPages::add);
+            batch.reads().stream()
+                    .map(Task.Files::page)
+                    .filter(Objects::nonNull)
+                    .forEach(checkedPages::add);
         }
         if (!behind && underWay == 0 && batch.upTo() > checked) {
             results.count(CHECKED, batch.upTo() - checked);

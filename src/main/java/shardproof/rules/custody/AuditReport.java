@@ -91,7 +91,22 @@ public record AuditReport(
 
     public AuditReport withFindingsBefore(Map<String, Long> counts) {
         return new AuditReport(
-                id, by, startedAt, at, archivePath, archiveAt, keptUntil, own, wholeJob, shards, warnings, erasures, damage, oldestRead, onlyRetired, counts);
+                id,
+                by,
+                startedAt,
+                at,
+                archivePath,
+                archiveAt,
+                keptUntil,
+                own,
+                wholeJob,
+                shards,
+                warnings,
+                erasures,
+                damage,
+                oldestRead,
+                onlyRetired,
+                counts);
     }
 
     /** An open erasure, with the rows that it has yet to take, if those are known. */

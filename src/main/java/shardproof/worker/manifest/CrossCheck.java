@@ -50,7 +50,8 @@ record CrossCheck(TaskContext context, Manifests manifests) {
                     .overlapping(Lists.transform(reads, files -> files.chunk().span()))));
             var others = new PagesByPath(List.copyOf(pages));
             reads = reads.stream()
-                    .filter(files -> !others.overlapping(List.of(files.chunk().span())).isEmpty())
+                    .filter(files ->
+                            !others.overlapping(List.of(files.chunk().span())).isEmpty())
                     .toList();
         }
         // A scan whose page is lost says nothing any more.

@@ -83,7 +83,8 @@ public final class AuditStage {
         anyWhole = audits.stream().anyMatch(run -> requireNonNull(run.audit()).wholeJob());
         findingsBefore = audits.isEmpty() || !session.state().temporary()
                 ? Map.of()
-                : new KnownDamage(session.ledger.states()).findings(kept(), session.state().archive());
+                : new KnownDamage(session.ledger.states())
+                        .findings(kept(), session.state().archive());
     }
 
     /** Whether an audit waits for a round that reads the archive, or finds that it cannot be read. */
@@ -199,26 +200,28 @@ public final class AuditStage {
                 .map(open -> new AuditReport.Open(open.id(), tenants.rowsLeft().get(open.id())))
                 .toList();
         return new AuditReport(
-                audit.id(),
-                run.stamp().by(),
-                run.stamp().at(),
-                session.environment.stamp("").at(),
-                session.job.archivePath(),
-                last == null
-                        ? List.of()
-                        : placesRead().stream().map(Place::name).toList(),
-                session.job.keptUntil(),
-                !runner.temporary() || followsMove(run.shards()),
-                audit.wholeJob(),
-                findings,
-                last == null
-                        ? List.of()
-                        : Stream.concat(elsewhere().stream(), last.warnings()).toList(),
-                erasures,
-                tenants.damage(),
-                last == null || audit.reread() == null
-                        ? null
-                        : last.oldestRead(Instant.parse(run.stamp().at())).toString())
+                        audit.id(),
+                        run.stamp().by(),
+                        run.stamp().at(),
+                        session.environment.stamp("").at(),
+                        session.job.archivePath(),
+                        last == null
+                                ? List.of()
+                                : placesRead().stream().map(Place::name).toList(),
+                        session.job.keptUntil(),
+                        !runner.temporary() || followsMove(run.shards()),
+                        audit.wholeJob(),
+                        findings,
+                        last == null
+                                ? List.of()
+                                : Stream.concat(elsewhere().stream(), last.warnings())
+                                        .toList(),
+                        erasures,
+                        tenants.damage(),
+                        last == null || audit.reread() == null
+                                ? null
+                                : last.oldestRead(Instant.parse(run.stamp().at()))
+                                        .toString())
                 .withFindingsBefore(followsMove(run.shards()) ? findingsBefore : Map.of());
     }
 

@@ -285,7 +285,9 @@ public final class HomeProofs {
         var reads = new LaterReads(session);
         List<JobState> readers = Stream.concat(
                         reads.unchecked(home.folder()).stream(),
-                        sound.stream().allMatch(damage::isVerifiedSinceProof) ? Stream.empty() : damage.readersOf(home).stream())
+                        sound.stream().allMatch(damage::isVerifiedSinceProof)
+                                ? Stream.empty()
+                                : damage.readersOf(home).stream())
                 .distinct()
                 .toList();
         List<Provable> records = sound.stream()

@@ -37,7 +37,8 @@ public final class ArchiveMove {
     public static CompletableFuture<?> requireVacated(Session session, Job next, Map<String, Place> client) {
         JobState state = session.state();
         String folder = Locations.topFolder(next.archivePath());
-        Home target = Home.of(next, client.containsKey(folder) ? client.get(folder).name() : null, null);
+        Home target =
+                Home.of(next, client.containsKey(folder) ? client.get(folder).name() : null, null);
         Home named = state.home(null);
         boolean edited = !Home.of(next, null, null).holds(Home.of(state.job(), null, null))
                 || PinRule.moved(state.pins(), state.job(), next).contains(FileRole.ARCHIVE);
@@ -51,12 +52,16 @@ public final class ArchiveMove {
                 .distinct()
                 .filter(home -> edited || home.folder().equals(folder))
                 .map(home -> !isPlaced(home) && home.folder().equals(named.folder()) && sameProfile(home, named)
-                        ? new Home(home.path(), home.settings().withAt(named.settings().at()), named.place(), null)
+                        ? new Home(
+                                home.path(),
+                                home.settings().withAt(named.settings().at()),
+                                named.place(),
+                                null)
                         : home)
                 .toList();
         Map<CustodyTask.FindFile, Home> searches = new LinkedHashMap<>();
-        homes.forEach(home -> Stream.ofNullable(searchOf(home, target, edited))
-                .forEach(search -> searches.put(search, home)));
+        homes.forEach(home ->
+                Stream.ofNullable(searchOf(home, target, edited)).forEach(search -> searches.put(search, home)));
         return Futures.each(
                 searches.keySet(),
                 search -> TaskFailures.ignore(
@@ -90,7 +95,10 @@ public final class ArchiveMove {
 
     /** The folders that both patterns spell out leave nothing behind, although other archives may lie beside them. */
     private static ArchivePaths keptPaths(Home home, Home target) {
-        return home.paths().speltOut().entrySet().containsAll(target.paths().speltOut().entrySet())
+        return home.paths()
+                        .speltOut()
+                        .entrySet()
+                        .containsAll(target.paths().speltOut().entrySet())
                 ? new ArchivePaths(target.folder(), Map.of())
                 : target.paths();
     }
@@ -118,7 +126,8 @@ public final class ArchiveMove {
 
     /** By its whole pattern if that is what tells it from the other. */
     private static String describe(Home home, Home other) {
-        String path = home.folder().equals(other.folder()) && !home.path().equals(other.path()) ? home.path() : home.folder();
+        String path =
+                home.folder().equals(other.folder()) && !home.path().equals(other.path()) ? home.path() : home.folder();
         return isPlaced(home) ? path + " at " + placesOf(home).getFirst() : path;
     }
 }
