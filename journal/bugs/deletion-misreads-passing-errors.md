@@ -11,3 +11,5 @@
 **Cost.** An account without `s3:ListBucketVersions` used to get a warning, and now deletes only one page in each lane.
 
 **Tests.** `GuardedDeletionTest.versionsThatCannotBeListedAreNotTakenForAbsent` and `aPassingErrorCostsNeitherTheDeletionNorItsCondition`.
+
+**The same mistake elsewhere.** Another tester (a model) read that a failed `jq` counted as "no object is left", so that the script would report deletions which it had not made. That now stops the lane (`aFailureOfJqIsNoSuccess`).

@@ -358,6 +358,21 @@ class GuardedDeletionTest {
     }
 
     @Test
+    void aFailureOfJqIsNoSuccess() throws Exception {
+        Map<String, String> environment = environmentOf(Server.MINIO);
+        environment.put("NAME", "a");
+        assertThat(Manual.bash(BUCKET + TWO_OBJECTS + """
+                        jq() { [[ $1 != any\\(* ]] && command jq "$@"; }
+                        export -f jq
+                        delete-released list || echo stopped
+                        """, root, environment)
+                        .expect(0)
+                        .out()
+                        .lines())
+                .containsExactly("stopped");
+    }
+
+    @Test
     void aLargeFileFromBeforeTheVersioningIsDeleted() throws Exception {
         Map<String, String> environment = environmentOf(Server.SEAWEED_FS);
         assertThat(Manual.bash(BUCKET + """
