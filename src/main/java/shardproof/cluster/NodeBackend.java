@@ -233,6 +233,9 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
                 ReplicatedLog running = replica;
                 boolean caughtUp = running != null && running.hasAppliedItsPast();
                 Set<String> names = ledger.revoked();
+                if (running != null && running.followsARecovery()) {
+                    notices.heedBeyondTheLedger();
+                }
                 peerRevocations.follow(names, caughtUp);
                 if (caughtUp) {
                     notices.post(names);

@@ -1,5 +1,7 @@
 package shardproof.cluster;
 
+import java.util.Set;
+import shardproof.log.raft.Recovery;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
@@ -174,6 +176,39 @@ class BlankNodeTest {
         assertThat(new RecordedRevocations(root.resolve("a")).names()).isEmpty();
     }
 
+    /** The node comes back from an image, with the list that it was first given. */
+    @Test
+    void aRecoveryFromNothingLetsNoRevokedCallerBackIn() throws IOException, InterruptedException {
+        List<Member> members = onFreePorts().subList(0, 1);
+        Member node = members.getFirst();
+        credentials().complete(members);
+        Credential reader = credentials().of(Role.READER);
+        Path list = credentials().of(node).folder().resolve("revoked");
+        byte[] outdated = Files.readAllBytes(list);
+        try (var _ = start(node, members, root.resolve("a"))) {
+            Authority.open(credentials().folder()).revoke(reader.token().name());
+            while (Files.notExists(notice(reader.token().name()))) {
+                Thread.sleep(50);
+            }
+        }
+        Files.write(list, outdated);
+
+        try (var _ = start(node, members, root.resolve("new-disk"), new Recovery("fire", Set.of("a")))) {
+            while (!new RecordedRevocations(root.resolve("new-disk")).exists()
+                    || ask(node, Routes.HEALTH, credentials().of(Role.OPERATOR)) != HTTP_OK) {
+                Thread.sleep(50);
+            }
+            assertThat(ask(node, Routes.NODE, reader)).isEqualTo(HTTP_UNAUTHORIZED);
+            assertThat(ask(node, Routes.NODE, credentials().of(Role.OPERATOR))).isEqualTo(HTTP_OK);
+
+            // A notice is never recorded, so one that somebody has planted can be removed.
+            Files.delete(notice(reader.token().name()));
+            while (ask(node, Routes.NODE, reader) != HTTP_OK) {
+                Thread.sleep(100);
+            }
+        }
+    }
+
     private Path notice(String name) {
         return root.resolve("work/evidence/witness/revoked-"
                         + credentials().of(Role.READER).clusterId())
@@ -248,8 +283,12 @@ class BlankNodeTest {
     }
 
     private ControlNode start(Member member, List<Member> members, Path folder) throws IOException {
+        return start(member, members, folder, null);
+    }
+
+    private ControlNode start(Member member, List<Member> members, Path folder, Recovery recovery) throws IOException {
         return ControlNode.start(new ControlNode.Config(
-                folder, credentials().of(member), members, null, root.resolve("work") + "/", Duration.ZERO, null));
+                folder, credentials().of(member), members, null, root.resolve("work") + "/", Duration.ZERO, recovery));
     }
 
     private CredentialSet credentials() {

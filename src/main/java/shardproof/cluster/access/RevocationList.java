@@ -27,6 +27,7 @@ public final class RevocationList {
     private Set<String> names = Set.of();
     private final Map<String, Set<String>> suspectsBySource = new HashMap<>();
     private Set<String> suspects = Set.of();
+    private Set<String> barred = Set.of();
     private boolean current;
     private long readAtNanos = System.nanoTime();
     private @Nullable String problem;
@@ -51,9 +52,9 @@ public final class RevocationList {
         return names;
     }
 
-    /** The {@link #names}, and those that are only suspected. */
+    /** The {@link #names}, and those that are only suspected or barred. */
     synchronized Set<String> refused() {
-        return Sets.union(names(), suspects);
+        return Sets.union(names(), Sets.union(suspects, barred));
     }
 
     public boolean contains(String name) {
@@ -69,6 +70,16 @@ public final class RevocationList {
                 .forEach(name -> LOG.info("The credential {} is revoked, according to {}", name, source));
         suspectsBySource.put(source, Set.copyOf(latest));
         suspects = ImmutableSet.copyOf(Iterables.concat(suspectsBySource.values()));
+    }
+
+    /** Refuses these names too, in place of those that were barred before. */
+    synchronized void bar(Set<String> latest, String source) {
+        Sets.difference(latest, Sets.union(names, barred))
+                .forEach(name -> LOG.warn(
+                        "{} says that the credential {} is revoked, which a recovery may have dropped. Revoke it again.",
+                        source,
+                        name));
+        barred = latest;
     }
 
     /** The ledger has caught up, and this list has its names, so no other word counts any more. */

@@ -23,7 +23,8 @@ import shardproof.store.Store;
 /**
  * An empty file in the work store for each name that the ledger has revoked. A node whose folder and list are both old
  * learns of a revocation here, before a revoked node can pose as its leader. Others can write to the store too, so a
- * notice counts only until the node's own ledger is current, and is never recorded.
+ * notice counts only until the node's own ledger is current, and is never recorded. A recovery may have dropped the revocation
+ * from the ledger, so after one a notice counts for as long as it is there.
  *
  * <p>A wiped or unmounted store shows no notice either. So the lack of one is believed only in a store that has just shown
  * every node's high-water mark, without which no node is admitted in its peers' absence anyway.
@@ -40,7 +41,9 @@ public final class RevocationNotices implements Closeable {
     private final CountDownLatch tried = new CountDownLatch(1);
     private final long startedAtNanos = System.nanoTime();
     private volatile Set<String> recorded = Set.of();
+    private volatile Set<String> lastPosted = Set.of();
     private volatile boolean current;
+    private volatile boolean heeded;
     private volatile @Nullable List<String> unmarked;
 
     /** Finds the control nodes that have no high-water mark in the store. */
@@ -75,13 +78,19 @@ public final class RevocationNotices implements Closeable {
         current = true;
     }
 
+    /** Has the list refuse the names of the latest reading, even once the ledger is current. */
+    public void heedBeyondTheLedger() {
+        heeded = true;
+        list.bar(lastPosted, folder);
+    }
+
     @Override
     public void close() {
         thread.shutdownNow();
     }
 
     private void exchange(MarkSearch marks) {
-        if (current && recorded.isEmpty()) {
+        if (current && !heeded && recorded.isEmpty()) {
             return;
         }
         try {
@@ -91,6 +100,7 @@ public final class RevocationNotices implements Closeable {
                 posted.add(file.path().substring(folder.length()));
                 return true;
             });
+            lastPosted = posted;
             list.suspect(posted, folder);
             unmarked = lacking;
             for (String name : Sets.difference(recorded, posted)) {

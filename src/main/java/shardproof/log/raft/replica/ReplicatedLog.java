@@ -120,6 +120,11 @@ public final class ReplicatedLog implements AutoCloseable {
         return known < 0 ? OptionalLong.empty() : OptionalLong.of(known);
     }
 
+    /** Whether this node's log comes after a recovery, and so may lack entries that were once reported. */
+    public boolean followsARecovery() {
+        return folder.member().epoch().number() > 0;
+    }
+
     /** Whether this node follows a leader whose committed entries it has yet to fetch. */
     public boolean isRejoining() {
         Replica replica = supervisor.replica();
