@@ -1,7 +1,5 @@
 package shardproof.cluster;
 
-import java.util.Set;
-import shardproof.log.raft.Recovery;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
@@ -17,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
@@ -31,6 +30,7 @@ import shardproof.cluster.access.RecordedRevocations;
 import shardproof.cluster.http.Routes;
 import shardproof.common.FileTrees;
 import shardproof.common.Ports;
+import shardproof.log.raft.Recovery;
 
 /** A control node that has lost its folder, among three in this process. The time limit only turns a hang into a failure. */
 @Tag("slow")
