@@ -28,7 +28,7 @@ Under any other rule, the second shard's rows would be misplaced. Here they get 
 the server's start and identifier, the database, and the table. We had to add the database's name, since tables of databases that were made from one template share their OID.
 
 The check has two limits. A restart of the server between the two shards' reads hides the match, and it passes over read-only servers, because the standbys of two shards that were split from one server answer alike.
-We accepted both, since a miss loses no row. Only the table that was read gets a license, and its script stops on any other rows. But the table that nobody read stays unarchived.
+We accepted both, since a miss loses no row. Only the table that was read gets a license, and its script stops on any other rows. But the table that nobody read stays unarchived. Both were [closed later](bugs/two-shards-reach-one-table-across-a-restart.md).
 
 At first only the process remembered each shard's table, so two commands with `--shards` never met. The ledger now keeps it. Asking the other shards' servers afresh would
 also see through a restart, but a released shard's server may be gone, and would then hold up all others.

@@ -105,9 +105,7 @@ final class DatabaseTrial {
             }
             DatabaseTable table = selection.table();
             if (ShardScheme.originOf(job, shard) != null) {
-                Optional.ofNullable(SharedTables.identityOf(
-                                job, shard, table, database.origin(table), database.position(table)))
-                        .ifPresent(identity -> tablesByShard.put(shard, identity));
+                tablesByShard.put(shard, database.identity(table).exact());
                 Optional.ofNullable(SharedTables.refusal(tablesByShard, shard, table))
                         .ifPresent(shared -> problems.add(shared.code(), shared.reason()));
             }

@@ -8,6 +8,7 @@ import shardproof.input.database.KeySlice;
 import shardproof.input.database.RowSelection;
 import shardproof.input.database.ScriptTarget;
 import shardproof.input.database.ServerPosition;
+import shardproof.input.database.SharedTables;
 import shardproof.reconcile.Digest;
 
 /** How a {@link DatabaseTask} ended. */
@@ -20,6 +21,8 @@ public sealed interface DatabaseResult extends Result {
      * @param wholeTable whether the table has no other rows than these. A script tests that itself, so then it is null.
      * @param unguarded why a read of this server licenses no deletion with the script that was asked for, or without one; null if it does
      * @param target where that script may run
+     * @param acrossSlices why that script would fail if the rows lie in several slices
+     * @param identity null unless the rule is {@code origin}
      */
     @JsonTypeName("table-count")
     record TableCount(
@@ -29,7 +32,9 @@ public sealed interface DatabaseResult extends Result {
             @Nullable Boolean wholeTable,
             @Nullable Refusal unguarded,
             ServerPosition server,
-            @Nullable ScriptTarget target)
+            @Nullable ScriptTarget target,
+            @Nullable Refusal acrossSlices,
+            SharedTables.@Nullable Identity identity)
             implements DatabaseResult {}
 
     @JsonTypeName("table-cut")
@@ -73,10 +78,19 @@ public sealed interface DatabaseResult extends Result {
      * The table to which a shard's address has last led. The ledger keeps it under the rule {@code origin}.
      *
      * @param revision of the job, whose address for the shard may have been another than the caller's
-     * @param identity see {@link shardproof.input.database.SharedTables#identityOf}
+     * @param identity the exact one of {@link SharedTables.Identity}
+     * @param lasting the other one; empty once the address has led nowhere, and absent before format 13
      */
     @JsonTypeName("table-reached")
-    record TableReached(String address, String revision, String identity) implements DatabaseResult {}
+    record TableReached(
+            String address,
+            String revision,
+            String identity,
+            @Nullable String lasting) implements DatabaseResult {}
+
+    /** {@code identity} is null if the address leads to no table now. */
+    @JsonTypeName("table-found")
+    record TableFound(SharedTables.@Nullable Identity identity) implements DatabaseResult {}
 
     /** Names in the evidence. */
     @JsonTypeName("slices-saved")

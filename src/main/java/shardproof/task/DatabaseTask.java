@@ -29,6 +29,10 @@ public sealed interface DatabaseTask<R extends Result> extends Task<R> {
             SourceDatabase database, int shard, @Nullable ScriptOptions script)
             implements OnServer<DatabaseResult.TableCount> {}
 
+    /** Asks which table an address leads to now. It never fails, since a released shard's server may be gone. */
+    @JsonTypeName("find-table")
+    record FindTable(SourceDatabase database, int shard) implements OnServer<DatabaseResult.TableFound> {}
+
     /** Finds the bounds of slices with so many rows. */
     @JsonTypeName("cut-table")
     record CutTable(SourceDatabase database, RowSelection selection, int sliceRows)

@@ -1,5 +1,7 @@
 package shardproof.control.database;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
@@ -22,19 +24,53 @@ record ReachedTables(Session session) {
     CompletableFuture<Void> requireOwn(DatabaseTask.CountTable count, DatabaseResult.TableCount found) {
         int shard = count.shard();
         DatabaseTable table = found.selection().table();
-        String identity = SharedTables.identityOf(session.job, shard, table, found.origin(), found.server());
+        SharedTables.Identity identity = found.identity();
         if (identity == null) {
             return Futures.done();
         }
-        return keep(shard, new TableReached(count.database().path(), session.revision, identity))
+        var reached = new TableReached(count.database().path(), session.revision, identity.exact(), identity.lasting());
+        return askAgain(shard, identity)
+                .thenCompose(asked -> keep(shard, reached))
                 .thenRun(() -> {
                     Map<Integer, String> byShard = new TreeMap<>();
                     kept().values().stream()
                             .filter(this::isCurrent)
                             .forEach(each -> byShard.put(each.owner(), ((TableReached) each.result()).identity()));
-                    byShard.put(shard, identity);
+                    byShard.put(shard, identity.exact());
                     TableRead.require(SharedTables.refusal(byShard, shard, table));
                 });
+    }
+
+    /**
+     * Another shard may have reached this table before a restart or a fail-over, or it may be a clone. Only its address can say which,
+     * and is asked whenever this shard's server is new to the ledger.
+     */
+    private CompletableFuture<?> askAgain(int shard, SharedTables.Identity own) {
+        List<KeptResult> all = kept().values().stream().filter(this::isCurrent).toList();
+        if (all.stream().anyMatch(each -> each.owner() == shard && isOf(each, own))) {
+            return Futures.done();
+        }
+        return Futures.each(all, other -> {
+            var then = (TableReached) other.result();
+            SourceDatabase named = session.job.sources().get(other.owner()).database();
+            if (other.owner() == shard
+                    || isOf(other, own)
+                    || !requireNonNullElse(then.lasting(), own.lasting()).equals(own.lasting())
+                    || named == null
+                    || !named.path().equals(then.address())) {
+                return Futures.done();
+            }
+            return session.run(new DatabaseTask.FindTable(named, other.owner())).thenCompose(found -> {
+                SharedTables.Identity now =
+                        requireNonNullElse(found.identity(), new SharedTables.Identity(then.identity(), ""));
+                return keep(
+                        other.owner(), new TableReached(then.address(), then.revision(), now.exact(), now.lasting()));
+            });
+        });
+    }
+
+    private static boolean isOf(KeptResult kept, SharedTables.Identity table) {
+        return ((TableReached) kept.result()).identity().equals(table.exact());
     }
 
     private CompletableFuture<Void> keep(int shard, TableReached reached) {

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
+import shardproof.common.Json;
 import shardproof.common.Refusal;
 import shardproof.format.FileFault;
 import shardproof.input.InputException;
@@ -132,6 +133,21 @@ public final class Database implements AutoCloseable {
     public ScriptTarget scriptTarget(DatabaseTable table, boolean exact) throws InputException {
         return locked(
                 table, sql -> ScriptTarget.of(sql, table, dialect.position(sql).identifier(), exact));
+    }
+
+    /** See {@link SideEffects#acrossSlices}. */
+    public @Nullable Refusal acrossSlices(DatabaseTable table, ScriptOptions script) throws InputException {
+        return locked(table, sql -> Optional.ofNullable(SideEffects.acrossSlices(sql, table, script)))
+                .orElse(null);
+    }
+
+    /** Names the table that the address now leads to. */
+    public SharedTables.Identity identity(DatabaseTable table) throws InputException {
+        return locked(
+                table,
+                sql -> new SharedTables.Identity(
+                        Json.sha256(String.join(" ", dialect.ownOrigin(sql, table)), table.qualifiedName()),
+                        Json.sha256(dialect.lastingName(sql, table), table.qualifiedName())));
     }
 
     /** What would stop a script that deletes from the table. */

@@ -74,6 +74,16 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
     /** The server's own ids for itself and for a locked table, of which {@link #isServer} takes the first. A copy of either has others, unless it is a standby. */
     abstract List<String> origin(Sql sql, DatabaseTable table) throws SQLException;
 
+    /** The same, but a standby has others too. */
+    List<String> ownOrigin(Sql sql, DatabaseTable table) throws SQLException {
+        return origin(sql, table);
+    }
+
+    /** What a restart leaves of the {@link #origin}. A clone may have it too. */
+    String lastingName(Sql sql, DatabaseTable table) throws SQLException {
+        return origin(sql, table).getFirst();
+    }
+
     /** Why the server may lack writes to the table in a way that no {@link StandbyReplay} shows, and what to do. Null if it shows that it cannot. */
     abstract @Nullable String whyMayLag(Sql sql, DatabaseTable table) throws SQLException;
 

@@ -117,13 +117,27 @@ public final class GuardScript {
         return header("Drops a table with") + block(body.toString());
     }
 
+    /** Without autocommit, psql rolls back at its end what the blocks have reported. An explicit transaction is the operator's own. */
     private String header(String verb) {
         return """
                 \\encoding UTF8
                 -- %s the %s certified rows of %s.
                 -- Run it with psql -f. A block that finds any other row changes nothing, and stops the script.
                 \\set ON_ERROR_STOP on
-                """.formatted(verb, content.rows(), tableName);
+                \\if :AUTOCOMMIT
+                \\else
+                \\set AUTOCOMMIT on
+                DO $open$ BEGIN
+                %sEND $open$;
+                \\endif
+                """.formatted(
+                        verb,
+                        content.rows(),
+                        tableName,
+                        require(
+                                        "pg_catalog.transaction_timestamp() OPERATOR(pg_catalog.=) pg_catalog.statement_timestamp()",
+                                        "a transaction is open, so no block would commit. Run psql with -X")
+                                .indent(2));
     }
 
     /** Under a stricter isolation, a check would miss what was committed while the block waited for its lock. */

@@ -160,9 +160,22 @@ final class PostgresDialect extends Dialect {
 
     @Override
     List<String> origin(Sql sql, DatabaseTable table) throws SQLException {
+        return origin(sql, table, SERVER_NAME);
+    }
+
+    @Override
+    List<String> ownOrigin(Sql sql, DatabaseTable table) throws SQLException {
+        return origin(sql, table, STARTED);
+    }
+
+    @Override
+    String lastingName(Sql sql, DatabaseTable table) throws SQLException {
+        return String.join(" ", origin(sql, table, "''"));
+    }
+
+    private List<String> origin(Sql sql, DatabaseTable table, String server) throws SQLException {
         return sql.rows(
-                        "SELECT " + SERVER_NAME
-                                + ", ?::text, pg_catalog.current_database()::text, ?::text::regclass::oid",
+                        "SELECT " + server + ", ?::text, pg_catalog.current_database()::text, ?::text::regclass::oid",
                         position(sql).identifier(),
                         table.qualifiedName())
                 .getFirst();

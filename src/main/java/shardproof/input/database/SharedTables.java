@@ -3,10 +3,7 @@ package shardproof.input.database;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
-import shardproof.common.Json;
 import shardproof.common.Refusal;
-import shardproof.job.Job;
-import shardproof.job.ShardScheme;
 
 /**
  * Finds shards of one job whose addresses differ, but lead to one table. Under any rule but {@code origin}, the rows
@@ -16,17 +13,12 @@ public final class SharedTables {
     private SharedTables() {}
 
     /**
-     * Names the table that a shard has reached; null if that need not or cannot be held against the others.
+     * Names a table.
      *
-     * @param origin see {@link Database#origin}
+     * @param exact differs on any other server, be it a clone or a standby, and after a restart
+     * @param lasting is the same after a restart or a fail-over, but on a clone too
      */
-    public static @Nullable String identityOf(
-            Job job, int shard, DatabaseTable table, String origin, ServerPosition server) {
-        // The standbys of two shards that were split from one server have the same origin.
-        return ShardScheme.originOf(job, shard) == null || server.readOnly()
-                ? null
-                : Json.sha256(origin, table.qualifiedName());
-    }
+    public record Identity(String exact, String lasting) {}
 
     /** Null unless another shard has the identity that this one has in {@code byShard}. */
     public static @Nullable Refusal refusal(Map<Integer, String> byShard, int shard, DatabaseTable table) {

@@ -2,7 +2,9 @@ package shardproof.input.database;
 
 import java.sql.SQLException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.format.FileFault;
 import shardproof.input.InputException;
 
@@ -53,7 +55,29 @@ final class SideEffects {
               AND (evttags IS NULL OR 'DROP TABLE' = ANY (evttags) OR ('ALTER TABLE' = ANY (evttags) AND EXISTS (%s)))
             """.formatted(PoliteDrop.REFERRING);
 
+    /** Plain foreign keys between the table's own rows. Each slice commits by itself, and fails while a later one refers to it. */
+    private static final String WITHIN = """
+            SELECT 'the foreign key ', conname::text FROM pg_constraint
+            WHERE contype = 'f' AND confdeltype IN ('a', 'r') AND conparentid = 0
+              AND conrelid IN %1$s AND confrelid IN %1$s
+            """.formatted(PostgresSql.FAMILY);
+
     private SideEffects() {}
+
+    /** Null unless a script that deletes the table in several slices would fail on a foreign key that the options do not name. */
+    static @Nullable Refusal acrossSlices(Sql sql, DatabaseTable table, ScriptOptions options) throws SQLException {
+        List<String> keys = options.action() != ScriptOptions.Action.DELETE
+                ? List.of()
+                : sql.values(PostgresSql.tree(table.schema(), table.name())
+                        + select("kind || name", WITHIN, options.allow()) + "ORDER BY 1");
+        return keys.isEmpty()
+                ? null
+                : new Refusal(
+                        Code.DATABASE_SIDE_EFFECT,
+                        "rows of " + table.label() + " refer to each other through " + Sql.list(keys, FileFault::quote)
+                                + ", and a script deletes one slice of them at a time. Use --sql drop, or give --sql-allow NAME for"
+                                + " a key that you will remove before you run the script, or by which no row refers to an earlier one.");
+    }
 
     /** After {@link PostgresSql#tree}, selects a description of each that stops a script. */
     static String query(ScriptOptions options) {

@@ -96,6 +96,7 @@ public final class DatabaseRunner {
                     shard -> context.job.sources().get(shard).readsDatabase() ? database.caughtUp() : database;
             return switch (any) {
                 case DatabaseTask.CountTable task -> count(of.apply(task.shard()), task, context.job);
+                case DatabaseTask.FindTable task -> find(database, task, context.job);
                 case DatabaseTask.CutTable task ->
                     new DatabaseResult.TableCut(database.slices(task.selection(), task.sliceRows()));
                 case DatabaseTask.ReadSlice task -> read(of.apply(task.shard()).at(task.origin()), task, context);
@@ -126,7 +127,18 @@ public final class DatabaseRunner {
                 script == null ? database.isWhole(selection, rows) : null,
                 script == null || exact ? database.unguardedRefusal(selection.table(), exact) : null,
                 server,
-                script == null ? null : database.scriptTarget(selection.table(), exact));
+                script == null ? null : database.scriptTarget(selection.table(), exact),
+                script == null ? null : database.acrossSlices(selection.table(), script),
+                exact ? database.identity(selection.table()) : null);
+    }
+
+    private static Result find(Database database, DatabaseTask.FindTable task, Job job) {
+        try {
+            return new DatabaseResult.TableFound(database.identity(
+                    database.select(task.database().table(), job, task.shard()).table()));
+        } catch (InputException _) {
+            return new DatabaseResult.TableFound(null);
+        }
     }
 
     private static Result read(Database database, DatabaseTask.ReadSlice task, TaskContext context) throws IOException {

@@ -340,6 +340,15 @@ class GuardScriptTest extends OnDatabase {
     }
 
     @Test
+    void aScriptCommitsWhateverTheClientsHabitsOrSaysThatItCannot() throws Exception {
+        assertChangesNothing("\\set AUTOCOMMIT off\nSELECT 1;\n" + delete);
+
+        run("\\set AUTOCOMMIT off\n" + delete).expect(0);
+
+        assertThat(ids()).isEqualTo(UNCERTIFIED);
+    }
+
+    @Test
     void harmlessKeysAndTriggersAreNoObstacle() throws Exception {
         admin.execute("""
                 CREATE TABLE side (id int REFERENCES notes ON UPDATE CASCADE); INSERT INTO side VALUES (11);

@@ -8,6 +8,8 @@ import java.sql.Connection;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.cli.Result;
 import shardproof.input.Inputs;
 
@@ -65,6 +67,35 @@ class OriginServersTest extends OnNotes {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoShardsThatLeadToOneTableAreRefusedAcrossARestart(boolean restarts) throws Exception {
+        describe(server, server);
+        release(0).expect(0);
+        if (restarts) {
+            server.restartPostgres();
+        }
+
+        assertThat(release(1).err()).contains("lead to one table");
+    }
+
+    @Test
+    void soTheyAreOnOneStandbyButNotOnAClone() throws Exception {
+        try (DatabaseServer standby = server.replica();
+                Connection connection = standby.admin(name)) {
+            describe(standby, standby);
+            assertThat(Result.run("plan", jobFile).out()).contains("lead to one table");
+
+            new Sql(connection).values("SELECT pg_promote()");
+            describe(standby, server);
+            release(0).expect(0);
+            release(1).expect(0);
+        }
+        server.restartPostgres();
+
+        release(1).expect(0);
+    }
+
     private Result release(int shard) {
         return run(
                 "verify",
@@ -88,8 +119,7 @@ class OriginServersTest extends OnNotes {
                 shards: {count: 2, column: db, rule: origin}
                 source:
                   path: 'source/shard={shard}/'
-                  table: notes
-                  shards: {0: {database: '%s'}, 1: {database: '%s'}}
+                  shards: {0: {database: '%s', table: notes}, 1: {database: '%s', table: public.notes}}
                 archive: {path: 'history/db={db}/'}
                 """.formatted(addressOf(first), addressOf(second)));
     }

@@ -239,6 +239,9 @@ final class DatabaseStep {
     private ReleasedSlices judge(TableRead.Found found, DatabaseRule rule, String reading) {
         requireCurrent(found.count());
         TableRead.require(rule.refusal(found.count().rows(), found.content(), found.digests()));
+        if (found.content().slices().stream().filter(slice -> slice.rows() > 0).count() > 1) {
+            TableRead.require(found.count().acrossSlices());
+        }
         // A drop insists on every slice of its script, so it must not name those that have been deleted.
         boolean drops = request.sql() != null && request.sql().action() == ScriptOptions.Action.DROP;
         return drops
