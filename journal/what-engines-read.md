@@ -56,7 +56,7 @@ No trial altered a table, or put a struct inside a list. A tester (a model) who 
 
 ## Every case
 
-In 0.9.0, a table's file is refused as `read-back` in these cases. The table stood in the manual, but each refusal gives its own line of it.
+In 0.10.0, a table's file is refused as `read-back` in these cases. The table stood in the manual, but each refusal gives its own line of it.
 
 | The file has | Misled engines | Cure |
 |---|---|---|
@@ -77,6 +77,12 @@ In 0.9.0, a table's file is refused as `read-back` in these cases. The table sto
 | A Delta partition outside the years 1 to 9999 | delta-rs | Keep such values in a column of text. |
 | A Delta log that still names a removed file with an unfit partition value, as after `REPLACE TABLE` has changed the column's type | delta-rs | Have Spark write a checkpoint, as it does after every tenth commit. |
 | A Delta log whose latest checkpoint exists both whole and in parts | delta-rs | Delete `_delta_log/_last_checkpoint`. |
+| A Delta deletion vector, and several row groups or over 8,192 rows | delta-rs | Run `REORG TABLE … APPLY (PURGE)`, and turn the vectors off. |
+| Iceberg deletes beside a partition that is NaN, deletes from before the file was added again, or a Puffin file that is damaged outside its live vectors | pyiceberg | Have Spark rewrite it. |
+| No ids, and a column or field that the name mapping lacks | pyiceberg | Have Spark rewrite it. |
+| A renamed or replaced field of a struct that lies within two lists or maps | pyiceberg | Have Spark rewrite it. |
+| A reserved column name, or two names that differ only in case | Spark | Rename the column, and follow that in `names`. |
+| A struct whose only stored fields are identity partitions, all NULL | Spark | Partition in another way, as by buckets. |
 
 What misleads only a filter gets a [warning](../docs/parquet.md#warnings). In Delta, that is NaN or infinity beside bounds, a day from 5 to 14 October 1582, missing bounds after `ADD COLUMN`, and a name that a renaming has reused.
 In Iceberg, it is bounds from before a type was widened.

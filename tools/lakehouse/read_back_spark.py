@@ -9,6 +9,7 @@ from functools import partial
 import pyarrow as pa  # type: ignore[import-not-found]
 import read_back_cases as cases
 from pyspark.sql import DataFrame, SparkSession, functions  # type: ignore[import-not-found]
+from read_back_histories import HISTORIES
 from spark_tables import session
 
 LOAD = "CREATE TABLE {t} USING {f} AS SELECT * FROM {s}"
@@ -89,8 +90,8 @@ def create_with_uuids(spark: SparkSession, name: str) -> None:
 
 
 def tell(spark: SparkSession, name: str) -> None:
-    values, statements = STORIES[name]
-    path = cases.start(name, (cases.COLUMNS | cases.ODD_VALUES)[values])
+    values, statements = (STORIES | HISTORIES)[name]
+    path = cases.start(name, (cases.COLUMNS | cases.ODD_VALUES)[values] if isinstance(values, str) else values)
     if UUIDS in statements:
         create_with_uuids(spark, name)
     own = spark.newSession()
@@ -115,7 +116,7 @@ def main() -> None:
     spark.sparkContext.setLogLevel("OFF")
     if sys.argv[2] == "write":
         with ThreadPoolExecutor(8) as pool:
-            list(pool.map(partial(tell, spark), STORIES))
+            list(pool.map(partial(tell, spark), [*STORIES, *HISTORIES]))
             for table_format in cases.TYPES:
                 list(pool.map(partial(write, spark, table_format), cases.written(table_format)))
     else:

@@ -106,10 +106,7 @@ public enum Misreading {
             PYICEBERG),
     DEFAULT_IN_NULL_STRUCT(
             "the file leaves a field to its default, and its struct is NULL in some rows", Cure.REWRITE, PYICEBERG),
-    REUSED_NAME(
-            "the files store another column under its name",
-            "Rename it in the table, and follow that in the archive's `names` or `uncompared`",
-            DELTA_RS),
+    REUSED_NAME("the files store another column under its name", Cure.RENAME, DELTA_RS),
     NULL_LIST_OF_STRUCTS(
             "a list or map of structs is NULL in it, and is read as an empty one",
             "Keep the column as JSON text on both sides",
@@ -142,6 +139,30 @@ public enum Misreading {
     NEGATIVE_PARTITION("its partition value is a negative decimal", Cure.REPARTITION, DELTA_RS),
     DOUBLE_PARTITION("its partition value is a double that no float equals", Cure.REPARTITION, PYICEBERG),
     FIXED_PARTITION("its partition value is of the type fixed", Cure.REPARTITION, SPARK),
+    RESERVED_NAME(
+            "its name is reserved for one of the format's own columns",
+            Cure.RENAME,
+            SPARK),
+    NAMES_DIFFER_IN_CASE("the table has another field whose name differs only in case", Cure.RENAME, SPARK),
+    UNMAPPED_FIELD(
+            "the file has no ids, and the table's name mapping lacks %s", Cure.REWRITE, PYICEBERG),
+    CHANGED_STRUCT_IN_LISTS(
+            "a struct within two of its lists or maps has other names than the table gives its fields",
+            Cure.REWRITE,
+            PYICEBERG),
+    STRUCT_OF_PARTITIONS(
+            "all the fields of a struct in it are partitions, which cannot tell a NULL struct from one of NULLs",
+            "Load the rows into a table that is partitioned in another way, as by buckets of that field",
+            SPARK),
+    DELETES_BESIDE_NAN("it has deleted rows, and a partition value that is NaN", Cure.REWRITE, PYICEBERG),
+    OUTDATED_DELETES(
+            "a delete file from before it was added to the table names some of its rows", Cure.REWRITE, PYICEBERG),
+    DAMAGED_PUFFIN(
+            "the Puffin file with its deletion vector is damaged outside that vector", Cure.REWRITE, PYICEBERG),
+    VECTOR_ON_BATCHES(
+            "it has a deletion vector, and several row groups or over 8,192 rows",
+            "Have Spark run REORG TABLE with APPLY (PURGE), and set the table's property delta.enableDeletionVectors to false",
+            DELTA_RS),
     END_OF_DAY("it holds the time 24:00:00", Cure.TEXT, PYICEBERG, PYARROW, PANDAS, POLARS),
     GUESSED_FOLDER(
             "only a folder holds its text, which changes if its type is guessed, as 007 does to 7",
@@ -187,6 +208,7 @@ public enum Misreading {
                 "Have an engine read the file as plain Parquet and insert its rows, then take the file out of the table";
         static final String NO_BOUNDS =
                 "Leave the column out of the table's property delta.dataSkippingStatsColumns, and have Spark rewrite the file";
+        static final String RENAME = "Rename it in the table, and follow that in the archive's `names` or `uncompared`";
         static final String TEXT = "Keep such values in a column of text";
         static final String REWRITE = "Have Spark rewrite the file";
         static final String REPARTITION = "Partition the table by another column";

@@ -8,7 +8,7 @@ public final class ReaderVersion {
     /**
      * Raise this whenever input that used to pass may now be refused.
      */
-    public static final int CURRENT = 9;
+    public static final int CURRENT = 10;
 
     private ReaderVersion() {}
 }

@@ -72,14 +72,14 @@ public record Inputs(Job job, Store store) {
         return Json.MAPPER.readValue(Json.bytes(edited), Job.class);
     }
 
-    /** Has DuckDB write a query's rows, and returns the file's size. Its row groups have 2,048 rows. */
+    /** Has DuckDB write a query's rows, and returns the file's size. Its row groups have 2,048 rows, unless the options say otherwise. */
     public static synchronized long writeParquet(Path file, String query, String options) throws IOException {
         Files.createDirectories(file.getParent());
         try {
             duckDb = duckDb != null ? duckDb : Tables.duckDb();
             try (Statement statement = duckDb.createStatement()) {
-                statement.execute("COPY (%s) TO '%s' (FORMAT parquet, ROW_GROUP_SIZE 2048%s)"
-                        .formatted(query, file, options.isEmpty() ? "" : ", " + options));
+                statement.execute("COPY (%s) TO '%s' (FORMAT parquet%s%s)"
+                        .formatted(query, file, options.contains("ROW_GROUP_SIZE") ? "" : ", ROW_GROUP_SIZE 2048", options.isEmpty() ? "" : ", " + options));
             }
         } catch (SQLException e) {
             throw new IOException(e);

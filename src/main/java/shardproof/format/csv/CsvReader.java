@@ -120,14 +120,20 @@ public final class CsvReader implements RowReader {
             }
             batch.open(match(names, options, path, format.dialect()), path, options.archive());
             long rows = 0;
+            var signs = new TextFormatSigns(format.dialect());
             while (records.next()) {
+                // An archive's escapes differ from the values of its source, and so pass for nothing.
+                if (choice == null && !options.archive()) {
+                    signs.see(records);
+                }
                 batch.handOver(rows, choice, sink);
                 rows += records.size();
                 if (choice != null && choice.isDoneWith(0)) {
                     break;
                 }
             }
-            return new Result(rows, ofPath != null ? ofPath : batch.readBackFault());
+            FileFault ofRows = signs.fault() == null ? batch.readBackFault() : signs.fault();
+            return new Result(rows, ofPath != null ? ofPath : ofRows);
         });
     }
 

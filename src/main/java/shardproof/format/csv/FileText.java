@@ -1,5 +1,6 @@
 package shardproof.format.csv;
 
+import java.util.zip.GZIPInputStream;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import com.github.luben.zstd.RecyclingBufferPool;
@@ -82,9 +83,9 @@ final class FileText implements AutoCloseable {
     private InputStream stream() throws IOException {
         if (stream == null) {
             stream = switch (file.size() == 0 ? Compression.NONE : format.compression()) {
-                case NONE -> new Stored();
+                case NONE -> new Stored(0);
                 case GZIP -> new Gunzipped();
-                case ZSTD -> new ZstdInputStreamNoFinalizer(new Stored(), RecyclingBufferPool.INSTANCE);
+                case ZSTD -> new ZstdInputStreamNoFinalizer(new Stored(0), RecyclingBufferPool.INSTANCE);
             };
         }
         return stream;
@@ -131,10 +132,7 @@ final class FileText implements AutoCloseable {
             }
             int length = fast.read(into, offset, most);
             if (length == GzipStream.GAVE_UP) {
-                library = GzipCompressorInputStream.builder()
-                        .setInputStream(new Stored())
-                        .setDecompressConcatenated(true)
-                        .get();
+                library = openLibrary();
                 // The file's checksum will cover the library's text, and not the one that has been given.
                 var again = new CheckedInputStream(ByteStreams.limit(library, givenBytes), new CRC32C());
                 if (ByteStreams.exhaust(again) != givenBytes
@@ -150,6 +148,22 @@ final class FileText implements AutoCloseable {
             return length;
         }
 
+        /** That library passes over a header's own checksum, which the JDK's tests. */
+        private InputStream openLibrary() throws IOException {
+            var stored = new Stored(0);
+            long[] memberStart = {0};
+            return GzipCompressorInputStream.builder()
+                    .setInputStream(stored)
+                    .setDecompressConcatenated(true)
+                    .setOnMemberStart(member -> {
+                        if (member.getMetaData().getHeaderCRC()) {
+                            new GZIPInputStream(new Stored(memberStart[0])).close();
+                        }
+                    })
+                    .setOnMemberEnd(_ -> memberStart[0] = stored.position)
+                    .get();
+        }
+
         @Override
         public void close() {
             fast.close();
@@ -157,17 +171,38 @@ final class FileText implements AutoCloseable {
         }
     }
 
+    /** It supports marks, so that a library reads no further ahead than it returns from. */
     private final class Stored extends BulkStream {
         private MemorySegment slice = MemorySegment.NULL;
         private long sliceStart;
         private long position;
+        private long mark;
+
+        Stored(long start) {
+            position = start;
+        }
+
+        @Override
+        public boolean markSupported() {
+            return true;
+        }
+
+        @Override
+        public void mark(int limit) {
+            mark = position;
+        }
+
+        @Override
+        public void reset() {
+            position = mark;
+        }
 
         @Override
         public int read(byte[] into, int offset, int most) {
             if (position == file.size()) {
                 return -1;
             }
-            if (position == sliceStart + slice.byteSize()) {
+            if (position < sliceStart || position >= sliceStart + slice.byteSize()) {
                 long wanted = Math.clamp(position, LEAST_SLICE_BYTES, mostSliceBytes());
                 slice = file.slice(position, Math.min(wanted, file.size() - position));
                 sliceStart = position;

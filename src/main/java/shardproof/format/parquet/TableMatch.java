@@ -1,5 +1,10 @@
 package shardproof.format.parquet;
 
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import shardproof.common.Code;
 import shardproof.format.ColumnMatch;
@@ -51,6 +56,35 @@ final class TableMatch {
                     .inColumn(field.name());
         }
         return found;
+    }
+
+    /** The path of the first value that a file without ids holds, and that the table's name mapping lacks. */
+    Optional<List<String>> unmapped() {
+        if (byId || binding.match() != Match.IDS_OR_NAMES) {
+            return Optional.empty();
+        }
+        Set<List<String>> mapped = Set.copyOf(binding.mappedNames());
+        return schema.columns().stream()
+                .flatMap(field -> unmapped(List.of(field.name()), Shape.ifKnown(field), mapped))
+                .findFirst();
+    }
+
+    private static Stream<List<String>> unmapped(List<String> path, @Nullable Shape shape, Set<List<String>> mapped) {
+        if (mapped.contains(path)) {
+            return Stream.empty();
+        }
+        if (shape == null || shape.kind() == Shape.Kind.VALUE) {
+            return Stream.of(path);
+        }
+        return IntStream.range(0, shape.members().size()).boxed().flatMap(index -> {
+            Shape member = shape.members().get(index);
+            String name = switch (shape.kind()) {
+                case LIST -> "element";
+                case MAP -> index == 0 ? "key" : "value";
+                default -> member.field().name();
+            };
+            return unmapped(Stream.concat(path.stream(), Stream.of(name)).toList(), member, mapped);
+        });
     }
 
     /** Whether a stored field matches only because case is ignored. */

@@ -1,5 +1,6 @@
 package shardproof.format.parquet;
 
+import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -42,8 +43,11 @@ final class TableReadBack extends EngineChecks {
         this.writer = writer;
         match = new TableMatch(binding, schema);
         for (Column column : columns) {
-            find(column.name(), match.fieldOf(column), schema.columns());
+            find(column.name(), match.fieldOf(column), schema.columns(), false);
         }
+        match.unmapped()
+                .ifPresent(path ->
+                        note(Misreading.UNMAPPED_FIELD.fault(readers, "", FileFault.quote(String.join(".", path)))));
         for (int leaf = paired.nextClearBit(0); leaf < schema.leaves().size(); leaf = paired.nextClearBit(leaf + 1)) {
             watch(leaf, ValueTrap.ofFilters(format, schema.leaves().get(leaf), writer));
         }
@@ -73,18 +77,24 @@ final class TableReadBack extends EngineChecks {
         return null;
     }
 
-    private void find(String column, TableField field, List<Field> stored) throws FileFault {
+    /** With {@code byName}, pyiceberg has the field cast as it is stored, and so does not look for its id. */
+    private void find(String column, TableField field, List<Field> stored, boolean byName) throws FileFault {
         int position = match.position(field, stored);
         TableField.Declared declared = requireNonNullElse(field.declared(), TableField.Declared.NOTHING);
         if (declared.unknown() != null) {
             note(Misreading.UNKNOWN_METADATA.fault(readers, column, FileFault.quote(declared.unknown())));
+        }
+        if (byName
+                && (position != Lists.transform(stored, Field::name).indexOf(field.name())
+                        || (position == ColumnMatch.ABSENT && field.absent() != null))) {
+            note(Misreading.CHANGED_STRUCT_IN_LISTS.fault(readers, column, ""));
         }
         if (position != ColumnMatch.ABSENT) {
             Field found = stored.get(position);
             if (match.differsInCase(field, found)) {
                 note(Misreading.OTHER_CASE.fault(readers, column, FileFault.quote(found.name())));
             }
-            pair(column, field, Shape.of(found));
+            pair(column, field, Shape.of(found), byName);
         } else if (declared.existsDefault()) {
             Misreading other = format == TableSettings.Format.DELTA
                     ? Misreading.EXISTS_DEFAULT
@@ -93,7 +103,7 @@ final class TableReadBack extends EngineChecks {
         }
     }
 
-    private void pair(String column, TableField field, Shape shape) throws FileFault {
+    private void pair(String column, TableField field, Shape shape, boolean byName) throws FileFault {
         List<QueryEngine> shown = List.of();
         String layout = "";
         if ((shape.kind() == Shape.Kind.LIST || shape.kind() == Shape.Kind.MAP)
@@ -108,7 +118,7 @@ final class TableReadBack extends EngineChecks {
             List<Field> stored = shape.field().children();
             boolean same = stored.size() == field.children().size();
             for (TableField child : field.children()) {
-                find(column, child, stored);
+                find(column, child, stored, byName);
                 boolean absent = match.position(child, stored) == ColumnMatch.ABSENT;
                 same &= !absent;
                 if (absent && child.absent() != null && shape.field().repetition() == 0) {
@@ -122,17 +132,22 @@ final class TableReadBack extends EngineChecks {
             }
             return;
         } else if (shape.kind() == Shape.Kind.MAP && field.type() == ColumnType.MAP) {
-            pair(column, field.children().getFirst(), shape.members().getFirst());
-            pair(column, field.children().getLast(), shape.members().getLast());
+            pair(column, field.children().getFirst(), shape.members().getFirst(), byName || isCast(shape));
+            pair(column, field.children().getLast(), shape.members().getLast(), byName || isCast(shape));
             return;
         } else if (shape.kind() == Shape.Kind.LIST && field.type() == ColumnType.LIST) {
-            pair(column, field.children().getFirst(), shape.members().getFirst());
+            pair(column, field.children().getFirst(), shape.members().getFirst(), byName || isCast(shape));
             shown = StoredForms.readersOf(format, shape);
             layout = " in a legacy layout";
         } else if (shape.kind() == Shape.Kind.VALUE) {
             shown = pairLeaf(field, shape.field());
         }
         note(formFault(shown, column, shape.storedAs(schema.leaves()) + layout));
+    }
+
+    /** pyiceberg builds a list or map anew only if its values are structs. */
+    private static boolean isCast(Shape repeated) {
+        return repeated.members().getLast().kind() != Shape.Kind.STRUCT;
     }
 
     private List<QueryEngine> pairLeaf(TableField field, Field stored) throws FileFault {

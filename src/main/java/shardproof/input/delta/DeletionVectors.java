@@ -19,6 +19,7 @@ import tools.jackson.databind.JsonNode;
 record DeletionVectors(TableFolder table) {
     private static final String Z85 =
             "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ.-:+=^!/*?&<>()[]{}@%$#";
+    private static final byte FILE_VERSION = 1;
     private static final int Z85_WORD = 5;
     private static final int UUID_CHARACTERS = 20;
 
@@ -37,6 +38,10 @@ record DeletionVectors(TableFolder table) {
         StoredFile file = table.require(path(add, kind, text), -1);
 
         long offset = vector.hasNonNull("offset") ? add.count(vector, "offset") : 0;
+        // Spark goes straight to the vector, and delta-rs tests the file's first byte.
+        if (offset > 0 && table.read(file, 0, 1)[0] != FILE_VERSION) {
+            throw TableFaults.damaged(file.path(), "it does not begin as a file of deletion vectors does");
+        }
         return DeletedRows.ofFramedVector(file.path(), table.read(file, offset, bytes + DeletedRows.FRAME_BYTES), rows);
     }
 

@@ -33,6 +33,7 @@ import tools.jackson.databind.JsonNode;
 final class DeltaTable {
     private static final String COLUMN_MAPPING = "columnMapping";
     static final String DELETION_VECTORS = "deletionVectors";
+    private static final String SPARKS_MARK_OF_DELETED_ROWS = "__delta_internal_is_row_deleted";
     private static final Set<String> READER_FEATURES = Set.of(
             COLUMN_MAPPING, DELETION_VECTORS, "timestampNtz", "typeWidening", "v2Checkpoint", "vacuumProtocolCheck");
 
@@ -154,6 +155,9 @@ final class DeltaTable {
                 String name = fields.name(column);
                 if (physicalNames.contains(name) && !name.equals(fields.physicalName(column))) {
                     flaws.add(new Flaw(name, Misreading.REUSED_NAME));
+                }
+                if (hasDeletionVectors() && name.equals(SPARKS_MARK_OF_DELETED_ROWS)) {
+                    flaws.add(new Flaw(name, Misreading.RESERVED_NAME));
                 }
             }
             Map<String, TableField> described = new LinkedHashMap<>();

@@ -1,5 +1,12 @@
 package shardproof.input.iceberg;
 
+import com.google.common.collect.Maps;
+import java.util.HashSet;
+import java.util.Locale;
+import org.apache.iceberg.MetadataColumns;
+import org.apache.iceberg.mapping.NameMapping;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +24,6 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Type;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.format.Flaw;
@@ -48,6 +54,7 @@ final class DataFileFacts {
     private final TableBinding.Match match;
     private final List<TableField> fields;
     private final List<TableField> uncompared;
+    private final MappedNames mappedNames;
 
     /** The library makes a view of a map each time that it is asked for one. */
     private record Entry(
@@ -61,15 +68,34 @@ final class DataFileFacts {
 
     DataFileFacts(TableProjection projection, String path, TableMetadata table) throws InputException {
         this.table = table;
-        String mapping = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
+        String text = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
+        NameMapping mapping = text == null ? null : NameMappingParser.fromJson(text);
         match = mapping == null ? TableBinding.Match.IDS : TableBinding.Match.IDS_OR_NAMES;
-        IcebergSchema schema = new IcebergSchema(path, mapping == null ? null : NameMappingParser.fromJson(mapping));
+        IcebergSchema schema = new IcebergSchema(path, mapping);
         fields = schema.bind(projection, table.schema().columns());
         uncompared = schema.uncompared(projection, table.schema().columns());
+        mappedNames = new MappedNames(table, mapping, fields);
+    }
+
+    /** Those that every file of the table has. */
+    List<Flaw> flawsOf(List<ManifestFile> manifests) {
+        Set<Flaw> flaws = new TreeSet<>(narrowSummaries(manifests));
+        for (Types.NestedField column : table.schema().columns()) {
+            if (MetadataColumns.isMetadataColumn(column.name())) {
+                flaws.add(new Flaw(column.name(), Misreading.RESERVED_NAME));
+            }
+        }
+        Set<String> seen = new HashSet<>();
+        for (String name : new TreeSet<>(TypeUtil.indexNameById(table.schema().asStruct()).values())) {
+            if (!seen.add(name.toLowerCase(Locale.ROOT))) {
+                flaws.add(new Flaw(name, Misreading.NAMES_DIFFER_IN_CASE));
+            }
+        }
+        return List.copyOf(flaws);
     }
 
     /** pyiceberg holds a filter against the summary of every manifest, even of one without live files. */
-    List<Flaw> flawsOf(List<ManifestFile> manifests) {
+    private List<Flaw> narrowSummaries(List<ManifestFile> manifests) {
         Set<String> narrow = new TreeSet<>();
         for (ManifestFile manifest : manifests) {
             PartitionSpec spec = table.spec(manifest.partitionSpecId());
@@ -98,7 +124,7 @@ final class DataFileFacts {
     }
 
     /** The file gets the flaws {@code ofTable} besides its own. */
-    TableFile describe(String path, DataFile file, RoaringBitmap deleted, List<Flaw> ofTable) throws InputException {
+    TableFile describe(String path, DataFile file, DeleteFiles.Deletes deletes, List<Flaw> ofTable) throws InputException {
         List<Long> offsets = file.splitOffsets();
         if (offsets != null && !offsets.isEmpty() && offsets.getFirst() > FIRST_ROW_GROUP_OFFSET) {
             throw InputException.at(
@@ -118,11 +144,14 @@ final class DataFileFacts {
                     file.upperBounds(),
                     new Encoder(),
                     new ArrayList<>(ofTable));
+            if (deletes.misreading() != null) {
+                entry.flaws.add(new Flaw("", deletes.misreading()));
+            }
             return new TableFile(
                     Objects.requireNonNullElse(table.uuid(), ""),
-                    new TableBinding(TableSettings.Format.ICEBERG, match, bind(entry, fields, List.of(), claims)),
+                    new TableBinding(TableSettings.Format.ICEBERG, match, bind(entry, fields, List.of(), claims), mappedNames.of(file)),
                     file.recordCount(),
-                    DeletedRows.encode(deleted),
+                    DeletedRows.encode(deletes.positions()),
                     claims,
                     entry.flaws,
                     uncomparedOf(entry));
@@ -163,6 +192,9 @@ final class DataFileFacts {
                 bound.add(field);
             } else if (field.type() == ColumnType.STRUCT) {
                 TableField struct = field.with(null, bind(entry, field.children(), names, claims));
+                if (losesItsNulls(entry, field)) {
+                    entry.flaws.add(new Flaw(names.getFirst(), Misreading.STRUCT_OF_PARTITIONS));
+                }
                 bound.add(field.holdsDefault() ? misreadIfAbsent(struct) : struct);
             } else {
                 FieldClaim claim = claim(entry, field.id(), names);
@@ -173,6 +205,31 @@ final class DataFileFacts {
             }
         }
         return bound;
+    }
+
+    /** Spark reads no column for an identity partition, and a struct of which it reads none is never NULL. */
+    private boolean losesItsNulls(Entry entry, TableField struct) {
+        Types.NestedField declared = table.schema().findField(struct.id());
+        if (entry.spec.isUnpartitioned() || declared.isRequired()) {
+            return false;
+        }
+        Set<Integer> leaves = new HashSet<>(Maps.filterValues(
+                        TypeUtil.indexById(declared.type().asStructType()),
+                        field -> !field.type().isNestedType())
+                .keySet());
+        boolean hasPartition = false;
+        for (int index = 0; index < entry.spec.fields().size(); index++) {
+            PartitionField partition = entry.spec.fields().get(index);
+            if (partition.transform().isIdentity() && leaves.remove(partition.sourceId())) {
+                if (entry.file.partition().get(index, Object.class) != null) {
+                    return false;
+                }
+                hasPartition = true;
+            }
+        }
+        // The table may have gained a field since the file was written.
+        Map<Integer, Long> stored = Objects.requireNonNullElse(entry.file.columnSizes(), Map.of());
+        return hasPartition && leaves.stream().noneMatch(stored::containsKey);
     }
 
     private static TableField withPartition(TableField field, FieldClaim claim) {

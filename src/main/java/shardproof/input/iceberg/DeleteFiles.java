@@ -1,5 +1,12 @@
 package shardproof.input.iceberg;
 
+import java.util.HashSet;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.util.NaNUtil;
+import shardproof.format.Misreading;
+import shardproof.input.InputException;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ArrayListMultimap;
@@ -55,6 +62,10 @@ final class DeleteFiles {
     private final List<DeleteFile> global = new ArrayList<>();
 
     private final Map<Integer, PartitionSpec> specs;
+    private final PuffinFiles puffins;
+
+    /** A data file's deleted rows, and any reason for which an engine would delete others. */
+    record Deletes(RoaringBitmap positions, @Nullable Misreading misreading) {}
 
     /** The data files for which deletes will be sought. */
     record Targets(Set<String> locations, PartitionSet partitions) {}
@@ -68,15 +79,19 @@ final class DeleteFiles {
             throws IOException {
         this.specs = specs;
         byPartition = PartitionMap.create(specs);
+        Predicate<String> wanted = location -> targets == null || targets.locations().contains(location);
+        puffins = new PuffinFiles(wanted);
         for (ManifestFile manifest : deleteManifests) {
-            for (DeleteFile file : new ManifestReading(folder, specs).deleteFiles(manifest)) {
+            List<DeleteFile> files = new ManifestReading(folder, specs).deleteFiles(manifest);
+            puffins.add(folder, files.stream().filter(ContentFileUtil::isDV).toList());
+            for (DeleteFile file : files) {
                 if (file.dataSequenceNumber() == null) {
                     throw TableFaults.damaged(manifest.path(), "a delete file has no sequence number");
                 }
                 var _ = folder.pathOf(file.location());
                 String target = ContentFileUtil.referencedDataFileLocation(file);
                 if (target != null) {
-                    if (targets == null || targets.locations().contains(target)) {
+                    if (wanted.test(target)) {
                         byDataFile.put(target, file.copyWithoutStats());
                     }
                 } else if (isEquality(file)
@@ -107,6 +122,7 @@ final class DeleteFiles {
         private final TableFolder folder;
 
         private final Cache<String, Map<String, RoaringBitmap>> shared;
+        private final Set<String> unreadable = new HashSet<>();
 
         Reader(TableFolder folder, long budgetBytes) {
             shared = CacheBuilder.newBuilder()
@@ -121,16 +137,59 @@ final class DeleteFiles {
             this.folder = folder;
         }
 
-        RoaringBitmap of(DataFile data) throws IOException {
-            RoaringBitmap deleted = new RoaringBitmap();
-            if (isEmpty()) {
-                return deleted;
+        Deletes of(DataFile data) throws IOException {
+            if (isEmpty() && puffins.abandoned(data.location()).isEmpty()) {
+                return new Deletes(new RoaringBitmap(), null);
             }
+            RoaringBitmap deleted = deleted(data);
+            return new Deletes(deleted, misreading(data, deleted));
+        }
+
+        /** pyiceberg finds deletes by a partition's equality, and applies all that a delete file says of a path. */
+        private @Nullable Misreading misreading(DataFile data, RoaringBitmap deleted) throws IOException {
+            for (DeleteFile file : byDataFile.get(data.location())) {
+                if (puffins.isDamaged(folder.pathOf(file.location()))) {
+                    return Misreading.DAMAGED_PUFFIN;
+                }
+            }
+            for (PuffinFiles.Vector vector : puffins.abandoned(data.location())) {
+                if (!deleted.contains(vector.read(folder))) {
+                    return Misreading.OUTDATED_DELETES;
+                }
+            }
+            for (DeleteFile file : ofPartition(data)) {
+                if (!isEquality(file) && !applies(file, data) && !deleted.contains(outdatedPositions(file, data))) {
+                    return Misreading.OUTDATED_DELETES;
+                }
+            }
+            StructLike partition = data.partition();
+            boolean hasNaN = IntStream.range(0, partition.size())
+                    .anyMatch(index -> NaNUtil.isNaN(partition.get(index, Object.class)));
+            return hasNaN && !deleted.isEmpty() ? Misreading.DELETES_BESIDE_NAN : null;
+        }
+
+        /** A delete file that serves no data file may be gone or damaged. Planning refuses any other that is. */
+        private synchronized RoaringBitmap outdatedPositions(DeleteFile file, DataFile data) throws IOException {
+            try {
+                return unreadable.contains(file.location())
+                        ? new RoaringBitmap()
+                        : sharedPositions(file).getOrDefault(data.location(), new RoaringBitmap());
+            } catch (InputException _) {
+                unreadable.add(file.location());
+                return new RoaringBitmap();
+            }
+        }
+
+        private List<DeleteFile> ofPartition(DataFile data) {
+            return Objects.requireNonNullElse(byPartition.get(data.specId(), data.partition()), List.of());
+        }
+
+        private RoaringBitmap deleted(DataFile data) throws IOException {
+            RoaringBitmap deleted = new RoaringBitmap();
             if (data.dataSequenceNumber() == null) {
                 throw TableFaults.damaged(data.location(), "the table gives it no sequence number");
             }
-            List<DeleteFile> ofPartition =
-                    Objects.requireNonNullElse(byPartition.get(data.specId(), data.partition()), List.of());
+            List<DeleteFile> ofPartition = ofPartition(data);
             for (DeleteFile file : Iterables.concat(global, ofPartition)) {
                 if (isEquality(file) && file.dataSequenceNumber() > data.dataSequenceNumber()) {
                     throw TableFaults.unsupported(

@@ -15,7 +15,6 @@ import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.ManifestFile;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
 import shardproof.format.TableField;
 import shardproof.input.Snapshot;
 import shardproof.input.Split;
@@ -111,7 +110,7 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
         ReadAhead ahead = index.isEmpty() ? new ReadAhead(1, 0) : ReadAhead.forPath(folder.root());
         var text = new TableFileText();
         var wanted = new AtomicBoolean(true);
-        ReadAhead.Sink<DataFile, RoaringBitmap> visit = (file, deleted) -> {
+        ReadAhead.Sink<DataFile, DeleteFiles.Deletes> visit = (file, deleted) -> {
             String path = folder.pathOf(file.location());
             if (file.format() != FileFormat.PARQUET) {
                 throw TableFaults.unsupported(

@@ -25,7 +25,6 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.util.PartitionSet;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
 import shardproof.common.Json;
 import shardproof.format.FileFault;
 import shardproof.format.Flaw;
@@ -117,8 +116,8 @@ final class IcebergState {
         return table.specsById();
     }
 
-    TableFile describe(String path, DataFile file, RoaringBitmap deleted) throws InputException {
-        return files.describe(path, file, deleted, flaws);
+    TableFile describe(String path, DataFile file, DeleteFiles.Deletes deletes) throws InputException {
+        return files.describe(path, file, deletes, flaws);
     }
 
     List<ManifestFile> manifests() {

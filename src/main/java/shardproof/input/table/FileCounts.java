@@ -49,6 +49,11 @@ final class FileCounts {
             rows.merge(batch.rowGroup(), (long) batch.size(), Long::sum);
         }
 
+        /** Whether the file is known to be read in several batches of this size. */
+        boolean exceeds(int batchRows) {
+            return groupsInFile > 1 || rows.values().stream().anyMatch(count -> count > batchRows);
+        }
+
         /** Adds this read to the others, and returns the first count that is now known to be false. */
         @Nullable
         FileFault finish(List<ClaimCheck> checks) {

@@ -43,6 +43,9 @@ final class TableRows implements RowSource {
 
     private static final Set<ColumnType> EXACT_NUMBERS = Sets.immutableEnumSet(ColumnType.INT, ColumnType.DECIMAL);
 
+    /** delta-rs deals a deletion vector out to a file's batches as they arrive, which is in any order. */
+    private static final int DELTA_RS_BATCH_ROWS = 8192;
+
     private final TableFile file;
     private final Supplier<FileContent> content;
     private final BiFunction<TableField, String, UnaryOperator<byte[]>> transforms;
@@ -196,6 +199,9 @@ final class TableRows implements RowSource {
         Set<Flaw> warnings = new HashSet<>(read.warnings());
         List<Flaw> flaws = new ArrayList<>(file.flaws());
         ofClaims.forEach(check -> flaws.addAll(check.flaws()));
+        if (!deleted.isEmpty() && share.exceeds(DELTA_RS_BATCH_ROWS)) {
+            flaws.add(new Flaw("", Misreading.VECTOR_ON_BATCHES));
+        }
         for (Flaw flaw : flaws) {
             fault = fault != null ? fault : flaw.weigh(readers, true, warnings);
         }

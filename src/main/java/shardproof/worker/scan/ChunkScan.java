@@ -105,13 +105,13 @@ public final class ChunkScan {
 
     private ScanResult run(InputReader reader, List<Split> splits, ScanFindings findings, Assignment.Parts parts)
             throws IOException {
-        Set<StoredFile> listed = splits.stream().map(Split::identity).collect(Collectors.toSet());
+        Map<StoredFile, Split> listed = splits.stream().collect(Collectors.toMap(Split::identity, split -> split, (first, _) -> first));
         ScanResult.Checkpoint from =
                 parts.from() != null && parts.from().task().equals(Json.sha256(task)) ? parts.from() : null;
         Map<StoredFile, ScannedFile> inherited = from != null
                 ? resume(from.scan(), findings)
                 : task.base() != null ? inherit(task.base(), listed) : Map.of();
-        skipped.findAmong(Sets.difference(listed, inherited.keySet()), context);
+        skipped.findAmong(Sets.difference(listed.keySet(), inherited.keySet()), context);
         ScanFaults faults = new ScanFaults(findings);
         TenantDigests tenants = task.tallies() && inherited.isEmpty() ? new TenantDigests(context.job) : null;
         if (from != null || !inherited.isEmpty()) {
@@ -162,12 +162,13 @@ public final class ChunkScan {
     }
 
     /** Takes over the sound files that are unchanged. */
-    private Map<StoredFile, ScannedFile> inherit(Task.Stored base, Set<StoredFile> listed) throws IOException {
+    private Map<StoredFile, ScannedFile> inherit(Task.Stored base, Map<StoredFile, Split> listed) throws IOException {
         Scratch.Index stored = stores.scratch().open(base.summary());
         List<ScannedFile> kept = new ArrayList<>();
         List<FileRecord> removed = new ArrayList<>();
         for (ScannedFile file : ScannedFile.read(context.job, stores, base.page(), stored)) {
-            if (file.record().sound() && listed.contains(file.entry().file()) && !mayGainRows(file)) {
+            Split split = listed.get(file.entry().file());
+            if (file.record().sound() && split != null && !mayConcernMap(file, split)) {
                 kept.add(file);
             } else {
                 removed.add(file.record());
@@ -194,11 +195,13 @@ public final class ChunkScan {
         return kept.stream().collect(Collectors.toMap(file -> file.entry().file(), file -> file));
     }
 
-    /** The map may have gained a value that the file holds. */
-    private boolean mayGainRows(ScannedFile file) throws IOException {
+    /** The map may have gained a value that the file holds, or that its path names. */
+    private boolean mayConcernMap(ScannedFile file, Split split) throws IOException {
         LeftOutRows rows = file.record().leftOut();
         return rows.unmappedRows() > 0
-                && rows.mayBePlacedBy(context.rule(), context.job.typeOf(context.job.shardColumn()));
+                && (rows.mayBePlacedBy(context.rule(), context.job.typeOf(context.job.shardColumn()))
+                        || (context.inputOf(split).roleOf(split) instanceof FileRole.Data role
+                                && FileScans.namesMappedValue(role, context)));
     }
 
     private ScanResult.Scanned store(List<ScannedFile> all, ScanFindings findings, @Nullable TenantDigests tenants)

@@ -240,10 +240,13 @@ final class FileScans {
         if (result.outsideRows() > 0 && role.liesInRangeOf(context.job)) {
             return true;
         }
+        return result.unmappedRows() > 0 && namesMappedValue(role, context);
+    }
+
+    static boolean namesMappedValue(FileRole.Data role, TaskContext context) throws IOException {
         ShardRule rule = context.rule();
-        return result.unmappedRows() > 0
-                && role.namedValues(context.job.shardColumn())
-                        .anyMatch(value -> rule.shardOf(value, 0, value.length) != ShardRule.UNPLACED);
+        return role.namedValues(context.job.shardColumn())
+                .anyMatch(value -> rule.shardOf(value, 0, value.length) != ShardRule.UNPLACED);
     }
 
     private @Nullable Refusal deferredFault(StoredFile file, FileRole.Data role, RowScanner.Result result)

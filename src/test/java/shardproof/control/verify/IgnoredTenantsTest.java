@@ -106,6 +106,18 @@ class IgnoredTenantsTest extends OnSite {
         assertThat(code(site.verify(), 1)).isEqualTo(Code.UNMAPPED_VALUE);
     }
 
+    /** Only the folder's name shows that the longer map concerns the file. */
+    @Test
+    void soItIsOnceThatOtherTenantIsMapped() throws IOException {
+        String job = JOB.replace("workspace={workspace}/", "");
+        site.write("archive/workspace=8/stray", List.of(Row.of(7, 4)));
+        assertThat(verdicts(site.verifyAs(job))).containsOnly(VERIFIED);
+
+        site.write("map.csv", MAP + "8,2");
+
+        assertThat(code(site.verify(), 2)).isEqualTo(Code.PATH_UNMATCHED);
+    }
+
     @Test
     void aMappedRowInItsFolderIsMisplaced() throws IOException {
         site.write("archive/workspace=7/stray", List.of(Row.of(7, 4), Row.of(1, 4)));

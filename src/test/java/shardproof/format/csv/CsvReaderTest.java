@@ -1,12 +1,17 @@
 package shardproof.format.csv;
 
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import shardproof.format.PathValues;
+import java.lang.foreign.MemorySegment;
+import shardproof.format.FileContent;
+import shardproof.format.RowReader;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Arrays.asList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.google.common.primitives.Bytes;
@@ -170,6 +175,54 @@ class CsvReaderTest {
 
         assertThat(read(file.toByteArray(), CsvDialect.DEFAULT, Compression.GZIP))
                 .containsExactly(List.of("1", "a"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void theChecksumOfEachGzipHeaderIsTested(int damaged) throws Exception {
+        var parameters = new GzipParameters();
+        parameters.setHeaderCRC(true);
+        var file = new ByteArrayOutputStream();
+        List<Integer> starts = new ArrayList<>();
+        for (String text : List.of("id,body\n", "1,a\n", "2,b\n")) {
+            starts.add(file.size());
+            try (var gzip = new GzipCompressorOutputStream(file, parameters)) {
+                gzip.write(utf8(text));
+            }
+        }
+        byte[] bytes = file.toByteArray();
+        assertThat(read(bytes, CsvDialect.DEFAULT, Compression.GZIP)).hasSize(2);
+
+        // A bit of the member's time.
+        bytes[starts.get(damaged) + 4] ^= 1;
+
+        assertThat(fault(bytes, Compression.GZIP).code()).isEqualTo(Code.FILE_DAMAGED);
+    }
+
+    /** A tilde stands for a tab, and a semicolon for a line feed. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            1~two\\nlines;2~\\N; | true
+            1~C:\\\\in;           | true
+            1~plain;2~\\N;       | false
+            1~a\\nb;2~C:\\in;    | false
+            1~a\\nb;2~"c~d";     | false
+            1~a\\nb;2~c\\;       | false
+            """)
+    void theTextFormatOfCopyIsNotTakenForCsv(String text, boolean refused) throws FileFault {
+        var dialect = new CsvDialect("\t", false, "\\N", List.of("id", "body"));
+        byte[] file = utf8(text.replace('~', '\t').replace(';', '\n'));
+
+        FileFault fault = new CsvReader(COLUMNS)
+                .read(
+                        FileContent.of(MemorySegment.ofArray(file)),
+                        CsvFiles.options(dialect, Compression.NONE),
+                        PathValues.NONE,
+                        RowReader.RowGroups.ALL,
+                        _ -> {})
+                .deferredFault();
+
+        assertThat(fault == null ? null : fault.code()).isEqualTo(refused ? Code.FILE_UNSUPPORTED : null);
     }
 
     @Test

@@ -81,8 +81,12 @@ final class DeltaFolder {
 
     /** Writes a data file, and returns the action that would add it. */
     ObjectNode write(String query) throws IOException {
+        return write(query, "");
+    }
+
+    ObjectNode write(String query, String options) throws IOException {
         String name = UUID.randomUUID() + ".parquet";
-        long size = Inputs.writeParquet(folder.resolve("a b").resolve(name), query, "");
+        long size = Inputs.writeParquet(folder.resolve("a b").resolve(name), query, options);
         return json("{'add': {'path': 'a%%20b/%s', 'size': %d}}".formatted(name, size));
     }
 

@@ -1,5 +1,7 @@
 package shardproof.input.delta;
 
+import shardproof.job.TableSettings;
+import shardproof.job.QueryEngine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,9 +38,13 @@ class DeltaInputTest extends InputContract<DeltaInput.LogPiece> {
         delta.commit(TABLE.toArray(ObjectNode[]::new));
     }
 
+    /** The contract deletes a row of a file with several row groups, which delta-rs misreads. */
     @Override
     protected Job job() {
-        return Inputs.job(delta.folder, "id int", "body string");
+        return Inputs.inTable(
+                Inputs.job(delta.folder, "id int", "body string"),
+                TableSettings.Format.DELTA,
+                List.of(QueryEngine.DELTA_RS));
     }
 
     @Override

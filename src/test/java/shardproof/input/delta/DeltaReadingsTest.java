@@ -1,5 +1,6 @@
 package shardproof.input.delta;
 
+import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -454,6 +455,47 @@ class DeltaReadingsTest {
                 withStatistics(
                         delta.write("SELECT 1 AS id, {a: 2} AS body"), "{'maxValues': {'body': {'a': " + most + "}}}"));
         assertReadsBack(fault);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8192, 10240,", "8193, 10240, deletion vector", "3000, 2048, deletion vector"})
+    void deltaRsAppliesAVectorRightlyToOneBatchOnly(int rows, int groupRows, String fault) throws Exception {
+        commitWithVector(delta.write("SELECT i AS id, 'a' AS body FROM range(" + rows + ") t(i)", "ROW_GROUP_SIZE " + groupRows));
+        if (fault != null) {
+            assertReadsBack(fault);
+            job = Inputs.inTable(job, TableSettings.Format.DELTA, List.of(QueryEngine.DELTA_RS));
+        }
+        assertThat(rows()).hasSize(rows - 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"deletionVectors, reserved", "typeWidening,"})
+    void sparkReservesANameWhereRowsCanBeMasked(String feature, String fault) throws Exception {
+        String name = "__delta_internal_is_row_deleted";
+        job = Inputs.job(delta.folder, "id int", name + " string");
+        delta.commit(
+                protocol(feature),
+                metadata(COLUMNS.replace("body", name), "", ""),
+                delta.write("SELECT 1 AS id, 'a' AS " + name));
+        assertReadsBack(fault);
+    }
+
+    @Test
+    void aFileOfVectorsMustBeginWithItsVersion() throws Exception {
+        ObjectNode add = commitWithVector(delta.write("SELECT i AS id, 'a' AS body FROM range(2) t(i)"));
+        assertThat(rows()).hasSize(1);
+        Path file = Path.of(URI.create(add.findValue("pathOrInlineDv").asString()));
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[0] ^= 2;
+        Files.write(file, bytes);
+
+        assertThat(refusal()).isEqualTo(Code.TABLE_DAMAGED);
+    }
+
+    private ObjectNode commitWithVector(ObjectNode add) throws IOException {
+        ObjectNode masked = delta.withVector(add, List.of(0L));
+        delta.commit(protocol("deletionVectors"), metadata(COLUMNS, "", ""), masked);
+        return masked;
     }
 
     private static SideSettings leavingOut(String column) {

@@ -1,5 +1,12 @@
 package shardproof.input.iceberg;
 
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.apache.iceberg.puffin.Blob;
+import org.apache.iceberg.puffin.BlobMetadata;
+import org.apache.iceberg.puffin.Puffin;
+import org.apache.iceberg.puffin.PuffinWriter;
+import org.apache.iceberg.puffin.StandardBlobTypes;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -89,18 +96,23 @@ final class IcebergFolder implements TableOperations {
                 .withRecordCount(positions.size());
     }
 
-    /** Readers go straight to a vector's bytes, so the rest of a Puffin file is left out. */
     FileMetadata.Builder vector(DataFile data, Collection<Long> positions) throws IOException {
-        Path file = Files.write(newPath(".puffin"), Vectors.framed(positions));
-        long size = Files.size(file);
+        Path file = newPath(".puffin");
+        var properties = Map.of("referenced-data-file", data.location(), "cardinality", "" + positions.size());
+        ByteBuffer framed = ByteBuffer.wrap(Vectors.framed(positions));
+        BlobMetadata blob;
+        try (PuffinWriter puffin =
+                Puffin.write(io().newOutputFile(file.toString())).build()) {
+            blob = puffin.write(new Blob(StandardBlobTypes.DV_V1, List.of(), -1, -1, framed, null, properties));
+        }
         return FileMetadata.deleteFileBuilder(table.spec())
                 .ofPositionDeletes()
                 .withFormat(FileFormat.PUFFIN)
                 .withPath(file.toString())
-                .withFileSizeInBytes(size)
+                .withFileSizeInBytes(Files.size(file))
                 .withReferencedDataFile(data.location())
-                .withContentOffset(0)
-                .withContentSizeInBytes(size)
+                .withContentOffset(blob.offset())
+                .withContentSizeInBytes(blob.length())
                 .withRecordCount(positions.size());
     }
 

@@ -1,5 +1,6 @@
 package shardproof.input.iceberg;
 
+import java.nio.charset.StandardCharsets;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -571,8 +572,9 @@ class IcebergTrapsTest {
                 .updateProperties()
                 .set("schema.name-mapping.default", mapping.formatted("other"))
                 .commit();
-        assertThat(rows()).containsExactly("1|NULL", "2|NULL", "3|NULL");
         assertThat(identities()).doesNotContainAnyElementsOf(before);
+        assertMisleadsOnlyPyiceberg("lacks 'body'");
+        assertThat(rows()).containsExactly("1|NULL", "2|NULL", "3|NULL");
     }
 
     @Test
@@ -791,6 +793,7 @@ class IcebergTrapsTest {
         DataFiles.Builder data = iceberg(2).write(ROWS, IDS, 3);
         iceberg.delete(iceberg.positions(data.build(), List.of(0L)));
         iceberg.append(data);
+        assertMisleadsOnlyPyiceberg("from before it was added");
         assertThat(rows()).isEqualTo(ALL);
     }
 
@@ -804,10 +807,10 @@ class IcebergTrapsTest {
             case "longer" -> Inputs.writeParquet(Path.of(data.location()), ROWS + " UNION ALL " + ROWS, IDS);
             case "twice" -> iceberg.table.newFastAppend().appendFile(data).commit();
             case "flipped vector" -> {
-                Path vector = Path.of(
-                        iceberg.delete(iceberg.vector(data, List.of(0L))).location());
+                DeleteFile entry = iceberg.delete(iceberg.vector(data, List.of(0L)));
+                Path vector = Path.of(entry.location());
                 byte[] bytes = Files.readAllBytes(vector);
-                bytes[bytes.length - 6] ^= 1;
+                bytes[Math.toIntExact(entry.contentOffset() + entry.contentSizeInBytes() - 6)] ^= 1;
                 Files.write(vector, bytes);
             }
             case "miscounted vector" ->
@@ -896,6 +899,55 @@ class IcebergTrapsTest {
 
     private static Job leavingOut(Job job, String... columns) {
         return Inputs.withArchive(job, new SideSettings(null, Map.of(), List.of(columns), List.of()));
+    }
+
+    /** Flips a bit in the first or last occurrence of some text. */
+    @ParameterizedTest
+    @CsvSource({"PFA1, true", "PFA1, false", ".parquet, false", "deletion-vector, false", "offset, false"})
+    void aPuffinFileMustBeReadableByItsFooter(String text, boolean first) throws Exception {
+        DataFile data = create(3);
+        Path puffin = Path.of(iceberg.delete(iceberg.vector(data, List.of(0L))).location());
+        assertThat(rows()).containsExactly("2|b2", "3|NULL");
+        byte[] bytes = Files.readAllBytes(puffin);
+        String content = new String(bytes, StandardCharsets.ISO_8859_1);
+        bytes[(first ? content.indexOf(text) : content.lastIndexOf(text)) + 1] ^= 1;
+        Files.write(puffin, bytes);
+
+        assertMisleadsOnlyPyiceberg("Puffin");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"_deleted, true", "_pos, true", "Body, true", "_removed, false"})
+    void sparkCannotScanATableWithSomeNames(String name, boolean refused) throws Exception {
+        job = Inputs.job(folder, "id int", "body string", name + " string");
+        create(2);
+        iceberg.table.updateSchema().addColumn("later", Types.StringType.get()).commit();
+        iceberg.editMetadata("\"later\"", '"' + name + '"');
+        if (refused) {
+            assertThat(refusal()).isEqualTo(READ_BACK);
+            job = Inputs.inTable(job, TableSettings.Format.ICEBERG, List.of(QueryEngine.SPARK));
+        }
+        assertThat(rows()).hasSize(3);
+    }
+
+    @Test
+    void aColumnThatJoinsTheNameMappingChangesNoImportedFile() throws Exception {
+        job = Inputs.withArchive(job, new SideSettings(null, Map.of(), List.of("later"), List.of()));
+        iceberg = new IcebergFolder(folder, 2);
+        iceberg.table
+                .updateProperties()
+                .set(
+                        TableProperties.DEFAULT_NAME_MAPPING,
+                        NameMappingParser.toJson(MappingUtil.create(IcebergFolder.SCHEMA)))
+                .commit();
+        iceberg.append(iceberg.write(ROWS, "COMPRESSION snappy", 3)
+                .withMetrics(new Metrics(3L, Map.of(1, 9L, 2, 9L), null, null, null)));
+        List<StoredFile> before = identities();
+
+        iceberg.table.updateSchema().addColumn("later", Types.LongType.get()).commit();
+
+        assertThat(identities()).isEqualTo(before);
+        assertThat(rows()).isEqualTo(ALL);
     }
 
     private void assertMisleadsOnlyPyicebergsFilters(Misreading warning) throws Exception {
