@@ -9,6 +9,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 
 ## `cli`
 
+- [Advice ended in deleting lost rows that had been put back](advice-deletes-lost-rows-that-are-back.md)
 - [A half-deleted shard was told to finish the deletion although the archive had lost rows](advice-finishes-deletion-of-the-last-copy.md)
 - [An archive on a tmpfs was released](archive-in-memory-released.md)
 - [Numbers in an array's text were rounded to doubles](array-text-rounded.md)
@@ -32,12 +33,15 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [The licensed DELETE named the job's column, not the database's](delete-condition-names-wrong-column.md)
 - [`delete-released` deleted a mirror's files](delete-released-follows-other-settings.md) (**left open**)
 - [`delete-released LIST --dry-run` deleted the files](delete-released-ignores-its-options.md)
+- [The guarded deletion misjudged SeaweedFS's versions](deletion-compares-times-as-text.md)
+- [The guarded deletion took a passing error for a lasting one](deletion-misreads-passing-errors.md)
 - [Doubts of 0.7.0 only warned, and stopped no other job's gate](doubted-rows-count-as-proved.md)
 - [A job that dropped `unique: false` passed twins of owed rows](dropped-unique-setting-frees-twins.md)
 - [Sound states of the formats 8 to 11 had a shard refused](earlier-erasure-doubted.md) (**left open**)
 - [An interrupt in a command's first moments was lost](early-interrupt-is-lost.md)
 - [An export that died before the first file of a batch passed](empty-batch-passes.md)
 - [`delete-released` took an object that was written again with equal bytes](equal-object-written-again-is-deleted.md)
+- [An erasure before any gate could not be backed up](erasure-before-gate-had-no-backup.md)
 - [An erasure selected another field in a job that named headerless CSV differently](erasure-selects-another-field-of-headerless-csv.md)
 - [An erasure took another job's field for the value of a folder](erasure-takes-a-field-for-a-folder.md)
 - [The walk-through's pipeline aborted once as it ended](example-pipeline-aborts-at-exit.md)
@@ -51,6 +55,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A `verify --release` that failed kept an earlier list of files to delete](failed-verify-keeps-earlier-list.md)
 - [A second job's first `verify --shards` was refused as `work-store`](first-listing-lacks-twins-files.md)
 - [A row outside the range hid in a folder inside it](folder-moves-rows-into-range.md)
+- [A nearly full disk gave a bundle that could not be restored](full-disk-gave-empty-bundle.md)
 - [A temporary folder that was full for a moment spoilt a node for good](full-tmp-spoils-node.md)
 - [MariaDB's guard dropped the row of a prepared transaction](guard-drops-prepared-xa-row.md)
 - [The guard passed on a demoted primary](guard-drops-through-demoted-primary.md)
@@ -78,11 +83,14 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [`inspect-evidence` failed genuine certificates beside an earlier export](inspect-fails-later-release.md)
 - [`inspect-evidence` passed a bundle that had lost all its manifests](inspect-passes-bundle-without-manifests.md)
 - [`inspect-evidence` passed a bundle that `restore` called damaged](inspect-passes-damaged-bundle.md)
+- [The inspection passed a bundle with a misnamed file](inspection-passed-misnamed-entry.md)
 - [An interrupted guarded deletion stopped all further releases](interrupted-deletion-strands-shard.md)
 - [A JVM that could not start exited with 1, like a MISMATCH](jvm-start-exits-as-mismatch.md)
 - [A killed `release > file` left half a path (K15)](k15-killed-release-leaves-half-a-path.md)
 - [A decimal's bytes were read as text, and a float in a folder's name was rounded (K18 a, b)](k18-confirmed.md)
 - [`status` exited 0 while an archive file could not be read](k21-status-passes-an-unreadable-archive.md)
+- [A killed deletion went on](killed-deletion-goes-on.md)
+- [The guarded deletion lost a local file that was written at the last moment](last-moment-write-on-a-disk.md) (**left open**)
 - [A late version stayed hidden if its deletion had no answer](late-version-stays-hidden.md)
 - [A later job of headerless CSV took another row for an erased one](later-csv-job-reads-list-by-name.md)
 - [A name in Latin-1 was called a symbolic link](latin1-name-is-called-a-link.md)
@@ -96,6 +104,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A file without a key made evidence look forged](missing-key-looks-like-forgery.md)
 - [A mistyped `release` left the earlier list and script in place](mistyped-release-keeps-old-list.md) (**left open**)
 - [A URL in the wrong place was repeated with its password](mistyped-url-shows-password.md)
+- [A twin passed on a certified row's copy once its tenant had another shard](moved-tenant-twin-needs-no-copy.md)
 - [Two named jobs still selected different rows by a folder's name](named-jobs-select-different-rows.md)
 - [The text `Null` in a folder's name passed, though DuckDB reads it as NULL](null-folder-misleads-duckdb.md)
 - [A key's source files crowded out its archive files](offender-files-crowded-out.md)
@@ -131,6 +140,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [Two tables below one top folder used each other's lists of erased rows](tables-in-one-top-folder-share-lists.md)
 - [An audit of a job without shards ran out of memory](tally-of-every-key.md)
 - [Engines guessed a folder's text to be a number](text-folder-read-as-number.md)
+- [Late rows that were archived twice passed on their own earlier verdict](top-up-passes-doubled-late-rows.md)
 - [After a restore, twins of a lost top-up passed on its copies](twins-of-a-lost-top-up-pass.md)
 - [Late twins passed on the copy that another job owed](twins-pass-on-another-jobs-copy.md)
 - [A stopped replica passed for a primary](unseen-replica-is-released.md)
@@ -173,6 +183,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A cell opened a shard of the job that was viewed before](page-opens-last-jobs-shard.md)
 - [A paused follower held a credential's reads](paused-follower-blocks-reads.md)
 - [A reader could fetch shard maps, scripts and the bounds of slices](reader-fetches-maps-and-slices.md)
+- [A recovery from empty disks let a revoked operator back in](recovery-forgets-revocation.md) (**left open**)
 - [`credentials renew` said to copy the authority's folder to a node](renewal-advises-copying-the-authority.md)
 - [A restarted follower passed answers on under epoch 0](restarted-node-states-epoch-zero.md)
 - [A request on a silent connection waits for good](silent-connection-hangs.md)
@@ -462,6 +473,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A misplaced row voided another shard's MISMATCH](misplaced-row-voids-a-list.md)
 - [A moved archive was taken for its source](moved-archive-taken-for-source.md)
 - [A renamed archive of hard links was taken for released files](moved-linked-archive-refused.md)
+- [A risk's name covered a later loss](named-risk-covers-later-loss.md)
 - [An erasure in one table blocked every narrower table for good](narrower-table-blocked-for-good.md) (**left open**)
 - [Workers on an older copy are believed while no node gets an answer from the real store](no-node-answers-from-the-real-store.md)
 - [A false pass of an earlier version got through the gate if the shard had been released](old-release-never-judged-again.md)
@@ -493,6 +505,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A backup became the archive without `--moved`](unmounted-home-looks-vacated.md) (**left open**)
 - [A waiver that named nothing later freed a last copy](waiver-covers-later-obligations.md)
 - [A waiver gave up last copies that no refusal had named](waiver-covers-unnamed-risk.md)
+- [A waiver for two risks excused its obligations from both](waiver-for-two-risks-excuses-both.md)
 - [A wipe after a rename stopped the job's next release](wipe-after-move-stops-own-job.md)
 - [A lost manifest counted as proof that an archive had no twin of a released file](wiped-store-skips-twin-test.md)
 - [With its manifest lost, a renamed released folder was an archive](wiped-work-store-forgets-renamed-release.md)
@@ -615,6 +628,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A manifest held the SHA-256 of a misread](k11-wrong-sha256-in-manifest.md)
 - [Two different misreads in a row refused a sound file](k41-two-flips-refuse.md)
 - [A run ended with the refusal of a file that was gone](live-refusal-outlasts-its-file.md)
+- [A longer map left misfiled rows ignored](longer-map-keeps-misfiled-rows.md)
 - [`manifest --out` exported another job file's certificates](manifest-out-exports-other-job.md)
 - [A file whose rows span thousands of shards exhausts the heap](many-shards-exhaust-heap.md)
 - [`offenders` exited 0 with a part of the keys](offenders-drops-keys-exit-0.md)
@@ -628,6 +642,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 
 ## `evidence`
 
+- [A killed `bundle` left evidence unencrypted](killed-bundle-left-plain-evidence.md)
 - [Nothing said that a large bundle needs a large heap](large-bundle-needs-large-heap.md)
 
 ## `faults`
@@ -666,6 +681,11 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [An archive passed with LZ4 pages that Spark cannot read](bare-lz4-block.md)
 - [Spark's LZ4 page with a large value was called damaged](spark-lz4-large-value-refused.md)
 
+## `format.csv`
+
+- [A gzip header's own checksum was not tested](gzip-header-checksum.md)
+- [COPY's text format passed as CSV](text-format-passes-as-csv.md) (**left open**)
+
 ## `format.parquet`
 
 - [A large `jsonb` value exhausts the heap](large-jsonb-exhausts-heap.md) (**left open**)
@@ -680,6 +700,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [`check` passed although a table held an accepted loss's last copy](check-passes-table-with-accepted-loss.md)
 - [A compaction stranded a table's top-up](compaction-strands-verified-table-top-up.md)
 - [A composite with an inet field was refused](composite-with-printed-field-is-refused.md)
+- [The script always failed on a table whose rows refer to each other](delete-script-fails-under-own-foreign-key.md)
 - [A deleted row blocked the rest of its slice](deleted-row-blocks-its-slice.md)
 - [A disconnected standby could carry a deletion to the archive](disconnected-standby-decodes-deletion.md)
 - [Different stored values were read as one](distinct-json-and-texts-collide.md)
@@ -687,6 +708,8 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [The drop script did not see a deadlock through a third session](drop-misses-longer-deadlock.md)
 - [The drop script gives up beside an autovacuum if its user lacks rights](drop-needs-lock-rights-beside-autovacuum.md)
 - [The drop script gave up beside an autovacuum](drop-never-cancels-autovacuum.md)
+- [The script could not drop a partition of a table that a foreign key refers to](drop-script-fails-under-foreign-key.md)
+- [A guarded DROP took committed rows of a new subpartition](drop-takes-rows-of-new-subpartition.md)
 - [A table that was once seen empty cannot be topped up beside a deleted row](emptied-table-blocks-top-up.md)
 - [After an erasure, a late row in a table had to be exported alone](erasure-blocks-table-top-up.md)
 - [A fail-over to another address stranded a half-deleted table](failover-to-new-address-strands-table.md)
@@ -708,23 +731,29 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [Lost keys hid a surplus row beside a table's top-up](lost-table-keys-hide-surplus-row.md)
 - [MySQL prints some different values alike](mysql-prints-different-values-alike.md)
 - [A column that the job began to compare was not compared](newly-compared-column-is-not-compared.md)
+- [A script deleted equal rows in another shard's database](origin-script-deletes-in-other-shard.md)
 - [A long JSON value was read as the empty text](oversize-json-reads-as-empty.md)
 - [A partition's DROP deadlocked with a SELECT](partition-drop-deadlocks.md)
+- [One foreign key needed a `--sql-allow` for each partition](partitions-multiply-allowed-key.md)
 - [A paused worker kept its connection and lock](paused-worker-keeps-its-lock.md)
 - [`plan` passed a job that no release could pass](plan-passes-unreleasable-job.md)
+- [`plan` said nothing of what would stop a script](plan-silent-about-cascade.md)
 - [A pooler passed a standby's rows off as the primary's](pooler-gives-standby-rows-as-primary.md)
 - [A receipt named a server that had not given the rows](receipt-names-unread-server.md)
 - [A release passed what its script would refuse](release-ignores-cascade.md)
 - [A release took over an interrupted one's slices](release-reuses-stale-slices.md)
 - [One unreadable table ended every shard's run](released-table-stops-other-shards.md)
 - [Restarts of a read collected all slices from a stale clone](retries-pass-address-of-two-primaries.md)
+- [A script reported a deletion that psql then rolled back](script-reports-deletion-that-is-rolled-back.md)
 - [A script from a logical replica stopped on enums and domains](script-stops-on-other-type-numbers.md)
+- [A second job licensed late twins if only its release named the table](second-job-licenses-twins-in-table.md)
 - [A shard that named no table any more kept another shard from it](shard-without-a-table-keeps-its-claim.md)
 - [A silent connection held a count for a day](silent-count-hangs.md)
 - [A SQL_ASCII database was refused if a bound was not ASCII](sql-ascii-refuses-bounds.md)
 - [A SQL_ASCII database was refused if a name was not ASCII](sql-ascii-refuses-names.md)
 - [A released table passed under a job that read it otherwise](stricter-job-is-not-compared.md)
 - [A table's alarm ended on another table's pass, or never](table-alarm-ends-wrongly.md)
+- [Two shards that led to one table passed on a standby, or across a restart](two-shards-reach-one-table-across-a-restart.md)
 - [An unreadable table stopped other shards' releases](unreadable-table-stops-other-releases.md)
 - [After a wipe, a compaction blocks a table's top-up](wipe-and-compaction-block-table-top-up.md)
 - [An xml value's declaration was not compared](xml-prolog-is-not-compared.md)
@@ -747,6 +776,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [Delta partition values passed although no engine could parse them](delta-partition-spelling.md) (**left open**)
 - [An audit counted rows that Spark had deleted](delta-removal-under-other-spelling.md)
 - [delta-rs filtered by another column's values](delta-reused-name-filter.md)
+- [A Delta table passed although delta-rs drops its live rows](delta-vector-on-batches.md)
 - [A widened float lay above its bound](delta-widened-float-bound.md)
 - [A renaming in a table stopped its audits (fixed in part)](evolved-table-stops-audits.md) (**left open**)
 - [Spark missed rows through a generated Delta partition](generated-partition-unchecked.md)
@@ -766,12 +796,16 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [pyiceberg's filters failed on a widened column](iceberg-widened-int-filter-fails.md)
 - [Wrong totals in a summary refused a sound table](iceberg-wrong-totals.md)
 - [pyiceberg read a partition of zero as NULL](iceberg-zero-partition-is-null.md)
+- [An audit passed a damaged Puffin footer](puffin-footer-unread.md)
+- [A table passed that Spark cannot scan for its names](reserved-column-names.md)
 - [An Iceberg file of UUIDs from one half passed, although Spark's `DELETE` drops it](uuid-range-drops-a-file.md)
 - [Iceberg's claims about a variant, and beside it, were unchecked](variant-claims-unchecked.md)
 - [A table that passed with a warning was damaged by an ordinary deletion](warned-table-damaged-by-a-deletion.md) (**left open**)
 
 ## `input.table`
 
+- [pyiceberg kept deleted rows in the partition NaN](deletes-beside-nan.md)
+- [pyiceberg applied old deletes to a file that was added again](deletes-of-a-file-added-again.md) (**left open**)
 - [delta-rs read 9999 as 1816](delta-int96-overflows.md)
 - [Filters missed NaN in a released Delta table](delta-nan-above-bound.md)
 - [Spark failed on a released column without a type](delta-null-typed-column.md)
@@ -779,6 +813,9 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [Spark read 1970 from a released Iceberg table](iceberg-millis-timestamps.md)
 - [Spark could not read a released Iceberg int](iceberg-small-unsigned.md)
 - [No lookup by UUID found a released row](iceberg-uuid-bounds-signed.md)
+- [An imported file with a further column passed](imported-file-with-unmapped-column.md)
+- [pyiceberg read a renamed inner field as NULL](renamed-field-within-two-lists.md)
+- [Spark filled a NULL struct from its partition](struct-of-partitions.md)
 - [Spark failed on encodings and codecs of released tables](table-encodings-and-codecs.md)
 - [Filters missed old days and odd partitions](table-odd-days-and-partitions.md)
 - [A sound table was refused because a listing lacked one file](unlisted-table-file-refused.md)
@@ -850,6 +887,8 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 
 ## `log.raft.replica`
 
+- [In a recovered cluster, a wiped node printed no code to vouch for](blank-node-prints-no-code.md)
+- [A change of the members blamed a sound work store](change-of-members-blames-work-store.md)
 - [Nodes of two releases ran together](cluster-up-mixes-releases.md)
 - [A damaged member list spread to all disks](damaged-member-list.md)
 - [One failed read could delete a sound part of the log](failed-read-deletes-segment.md)
@@ -876,9 +915,11 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [Three old nodes signed a release after a recovery](old-nodes-release-after-recovery.md)
 - [An earlier release set an upgraded log aside as damaged](old-release-discards-upgraded-log.md)
 - [On a new work store, the other control nodes opened without the one that had `--recover`](peers-open-without-recovering-node.md)
+- [A change of the members outlived its caller](queued-change-outlives-its-caller.md)
 - [`--recover` with the reason of the last recovery was dropped on a new work store](recover-with-same-reason-is-dropped.md)
 - [A recovery on a new work store went back to epoch 0](recovery-ignores-given-up-epoch.md)
 - [A recovery from empty disks waits for every node (open)](recovery-of-empty-majority-waits.md)
+- [A recovery opened with an empty ledger](recovery-opens-empty.md)
 - [A node with a relative folder took no snapshot](relative-dir-never-catches-up.md)
 - [A release passed without its high-water mark](release-without-mark-is-forgotten.md)
 - [A revoked control node silenced every restart after a wipe](revoked-node-blocks-restarts.md)
@@ -920,6 +961,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 
 ## `rules.custody`
 
+- [A reason alone waived a risk that nobody had seen](bare-waiver-answers-unseen-risk.md)
 - [A waiver for one risk also answered the others](waiver-covers-another-kind-of-risk.md)
 
 ## `scale`

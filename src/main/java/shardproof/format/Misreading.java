@@ -139,13 +139,9 @@ public enum Misreading {
     NEGATIVE_PARTITION("its partition value is a negative decimal", Cure.REPARTITION, DELTA_RS),
     DOUBLE_PARTITION("its partition value is a double that no float equals", Cure.REPARTITION, PYICEBERG),
     FIXED_PARTITION("its partition value is of the type fixed", Cure.REPARTITION, SPARK),
-    RESERVED_NAME(
-            "its name is reserved for one of the format's own columns",
-            Cure.RENAME,
-            SPARK),
+    RESERVED_NAME("its name is reserved for one of the format's own columns", Cure.RENAME, SPARK),
     NAMES_DIFFER_IN_CASE("the table has another field whose name differs only in case", Cure.RENAME, SPARK),
-    UNMAPPED_FIELD(
-            "the file has no ids, and the table's name mapping lacks %s", Cure.REWRITE, PYICEBERG),
+    UNMAPPED_FIELD("the file has no ids, and the table's name mapping lacks %s", Cure.REWRITE, PYICEBERG),
     CHANGED_STRUCT_IN_LISTS(
             "a struct within two of its lists or maps has other names than the table gives its fields",
             Cure.REWRITE,
@@ -157,8 +153,7 @@ public enum Misreading {
     DELETES_BESIDE_NAN("it has deleted rows, and a partition value that is NaN", Cure.REWRITE, PYICEBERG),
     OUTDATED_DELETES(
             "a delete file from before it was added to the table names some of its rows", Cure.REWRITE, PYICEBERG),
-    DAMAGED_PUFFIN(
-            "the Puffin file with its deletion vector is damaged outside that vector", Cure.REWRITE, PYICEBERG),
+    DAMAGED_PUFFIN("the Puffin file with its deletion vector is damaged outside that vector", Cure.REWRITE, PYICEBERG),
     VECTOR_ON_BATCHES(
             "it has a deletion vector, and several row groups or over 8,192 rows",
             "Have Spark run REORG TABLE with APPLY (PURGE), and set the table's property delta.enableDeletionVectors to false",

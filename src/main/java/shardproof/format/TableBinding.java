@@ -2,9 +2,10 @@ package shardproof.format;
 
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_EMPTY;
 import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.stream.Stream;
 import shardproof.job.TableSettings;
 
 /**

@@ -79,7 +79,11 @@ public record Inputs(Job job, Store store) {
             duckDb = duckDb != null ? duckDb : Tables.duckDb();
             try (Statement statement = duckDb.createStatement()) {
                 statement.execute("COPY (%s) TO '%s' (FORMAT parquet%s%s)"
-                        .formatted(query, file, options.contains("ROW_GROUP_SIZE") ? "" : ", ROW_GROUP_SIZE 2048", options.isEmpty() ? "" : ", " + options));
+                        .formatted(
+                                query,
+                                file,
+                                options.contains("ROW_GROUP_SIZE") ? "" : ", ROW_GROUP_SIZE 2048",
+                                options.isEmpty() ? "" : ", " + options));
             }
         } catch (SQLException e) {
             throw new IOException(e);

@@ -1,6 +1,5 @@
 package shardproof.format.csv;
 
-import java.util.zip.GZIPInputStream;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import com.github.luben.zstd.RecyclingBufferPool;
@@ -14,6 +13,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
+import java.util.zip.GZIPInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.format.FileContent;

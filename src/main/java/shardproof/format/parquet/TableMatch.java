@@ -1,11 +1,11 @@
 package shardproof.format.parquet;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import java.util.List;
 import shardproof.common.Code;
 import shardproof.format.ColumnMatch;
 import shardproof.format.FileFault;

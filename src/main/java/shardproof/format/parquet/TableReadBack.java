@@ -1,10 +1,10 @@
 package shardproof.format.parquet;
 
-import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import java.util.BitSet;
 import java.util.List;
 import org.apache.parquet.format.CompressionCodec;

@@ -1,15 +1,11 @@
 package shardproof.input.iceberg;
 
 import com.google.common.collect.Maps;
-import java.util.HashSet;
-import java.util.Locale;
-import org.apache.iceberg.MetadataColumns;
-import org.apache.iceberg.mapping.NameMapping;
-import org.apache.iceberg.types.TypeUtil;
-import org.apache.iceberg.types.Types;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -17,12 +13,16 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
@@ -86,7 +86,8 @@ final class DataFileFacts {
             }
         }
         Set<String> seen = new HashSet<>();
-        for (String name : new TreeSet<>(TypeUtil.indexNameById(table.schema().asStruct()).values())) {
+        for (String name :
+                new TreeSet<>(TypeUtil.indexNameById(table.schema().asStruct()).values())) {
             if (!seen.add(name.toLowerCase(Locale.ROOT))) {
                 flaws.add(new Flaw(name, Misreading.NAMES_DIFFER_IN_CASE));
             }
@@ -124,7 +125,8 @@ final class DataFileFacts {
     }
 
     /** The file gets the flaws {@code ofTable} besides its own. */
-    TableFile describe(String path, DataFile file, DeleteFiles.Deletes deletes, List<Flaw> ofTable) throws InputException {
+    TableFile describe(String path, DataFile file, DeleteFiles.Deletes deletes, List<Flaw> ofTable)
+            throws InputException {
         List<Long> offsets = file.splitOffsets();
         if (offsets != null && !offsets.isEmpty() && offsets.getFirst() > FIRST_ROW_GROUP_OFFSET) {
             throw InputException.at(
@@ -149,7 +151,11 @@ final class DataFileFacts {
             }
             return new TableFile(
                     Objects.requireNonNullElse(table.uuid(), ""),
-                    new TableBinding(TableSettings.Format.ICEBERG, match, bind(entry, fields, List.of(), claims), mappedNames.of(file)),
+                    new TableBinding(
+                            TableSettings.Format.ICEBERG,
+                            match,
+                            bind(entry, fields, List.of(), claims),
+                            mappedNames.of(file)),
                     file.recordCount(),
                     DeletedRows.encode(deletes.positions()),
                     claims,

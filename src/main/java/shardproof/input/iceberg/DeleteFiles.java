@@ -1,12 +1,5 @@
 package shardproof.input.iceberg;
 
-import java.util.HashSet;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import org.apache.iceberg.StructLike;
-import org.apache.iceberg.util.NaNUtil;
-import shardproof.format.Misreading;
-import shardproof.input.InputException;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ArrayListMultimap;
@@ -16,10 +9,13 @@ import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
@@ -27,16 +23,20 @@ import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.types.Comparators;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.ContentFileUtil;
+import org.apache.iceberg.util.NaNUtil;
 import org.apache.iceberg.util.PartitionMap;
 import org.apache.iceberg.util.PartitionSet;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import shardproof.format.Misreading;
 import shardproof.format.RowReader;
 import shardproof.format.TableBinding;
 import shardproof.format.TableField;
+import shardproof.input.InputException;
 import shardproof.input.table.DeletedRows;
 import shardproof.input.table.MetadataRows;
 import shardproof.input.table.TableFaults;
@@ -79,7 +79,8 @@ final class DeleteFiles {
             throws IOException {
         this.specs = specs;
         byPartition = PartitionMap.create(specs);
-        Predicate<String> wanted = location -> targets == null || targets.locations().contains(location);
+        Predicate<String> wanted =
+                location -> targets == null || targets.locations().contains(location);
         puffins = new PuffinFiles(wanted);
         for (ManifestFile manifest : deleteManifests) {
             List<DeleteFile> files = new ManifestReading(folder, specs).deleteFiles(manifest);

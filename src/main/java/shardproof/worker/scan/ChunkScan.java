@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +104,8 @@ public final class ChunkScan {
 
     private ScanResult run(InputReader reader, List<Split> splits, ScanFindings findings, Assignment.Parts parts)
             throws IOException {
-        Map<StoredFile, Split> listed = splits.stream().collect(Collectors.toMap(Split::identity, split -> split, (first, _) -> first));
+        Map<StoredFile, Split> listed =
+                splits.stream().collect(Collectors.toMap(Split::identity, split -> split, (first, _) -> first));
         ScanResult.Checkpoint from =
                 parts.from() != null && parts.from().task().equals(Json.sha256(task)) ? parts.from() : null;
         Map<StoredFile, ScannedFile> inherited = from != null

@@ -1,21 +1,18 @@
 package shardproof.format.csv;
 
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
-import shardproof.format.PathValues;
-import java.lang.foreign.MemorySegment;
-import shardproof.format.FileContent;
-import shardproof.format.RowReader;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Arrays.asList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.google.common.primitives.Bytes;
 import java.io.ByteArrayOutputStream;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -30,9 +27,12 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.Code;
+import shardproof.format.FileContent;
 import shardproof.format.FileFault;
 import shardproof.format.FileFormat.Compression;
 import shardproof.format.MemoryBudget;
+import shardproof.format.PathValues;
+import shardproof.format.RowReader;
 import shardproof.job.CsvDialect;
 import shardproof.row.Column;
 

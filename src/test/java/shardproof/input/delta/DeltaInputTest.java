@@ -1,7 +1,5 @@
 package shardproof.input.delta;
 
-import shardproof.job.TableSettings;
-import shardproof.job.QueryEngine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,6 +15,8 @@ import org.junit.jupiter.api.io.TempDir;
 import shardproof.input.InputContract;
 import shardproof.input.Inputs;
 import shardproof.job.Job;
+import shardproof.job.QueryEngine;
+import shardproof.job.TableSettings;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Deletes rows with vectors, so that no data file ever changes, and writes a checkpoint after every third commit. */

@@ -1,6 +1,5 @@
 package shardproof.input.delta;
 
-import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +13,7 @@ import static shardproof.input.delta.DeltaFolder.withStatistics;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -460,7 +460,8 @@ class DeltaReadingsTest {
     @ParameterizedTest
     @CsvSource({"8192, 10240,", "8193, 10240, deletion vector", "3000, 2048, deletion vector"})
     void deltaRsAppliesAVectorRightlyToOneBatchOnly(int rows, int groupRows, String fault) throws Exception {
-        commitWithVector(delta.write("SELECT i AS id, 'a' AS body FROM range(" + rows + ") t(i)", "ROW_GROUP_SIZE " + groupRows));
+        commitWithVector(delta.write(
+                "SELECT i AS id, 'a' AS body FROM range(" + rows + ") t(i)", "ROW_GROUP_SIZE " + groupRows));
         if (fault != null) {
             assertReadsBack(fault);
             job = Inputs.inTable(job, TableSettings.Format.DELTA, List.of(QueryEngine.DELTA_RS));
