@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `SafeAdviceTest.aHalfDeletedShardIsNeverToldToGoOnWithoutAnAudit`, `ReleasedRowsGuardTest`. Two assertions of `ReleasedShardTest` asked for the old advice, and now ask for the new.
+**Test.** `SafeAdviceTest.aHalfDeletedShardIsNeverToldToGoOnWithoutARelease`, `ReleasedRowsGuardTest`. Two assertions of `ReleasedShardTest` asked for the old advice, and now ask for the new.

@@ -1,5 +1,6 @@
 package shardproof.cli;
 
+import com.google.common.io.MoreFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -26,6 +27,7 @@ class RepeatingKeysTest {
     private Path root;
 
     private SqlSite site;
+    private int compactions;
 
     @BeforeEach
     void createSite() {
@@ -312,6 +314,44 @@ class RepeatingKeysTest {
         site.run("audit", site.job()).expect(0);
         archive("first", "a");
         site.run("audit", site.job()).expect(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateTwinOutlastsTheErasureOfAnotherTenantAndACompaction(boolean verifiedBefore) throws Exception {
+        site.write("arc/first.parquet", rows(1, "ab") + " UNION ALL " + rows(2, "a") + " UNION ALL " + rows(3, "a"));
+        Files.copy(
+                root.resolve("arc/first.parquet"),
+                Files.createDirectories(root.resolve("src/shard=0")).resolve("rows.parquet"));
+        describe(4);
+        release();
+        archive("late", "a");
+        export("rows", "a");
+        if (verifiedBefore) {
+            assertThat(site.outcome()).isEqualTo("VERIFIED");
+            compact(rows(2, "a"), rows(3, "a"));
+        }
+
+        for (int tenant : verifiedBefore ? List.of(2, 3) : List.of(2)) {
+            Path match = Files.writeString(root.resolve("match.csv"), "id\n" + tenant + "\n");
+            site.run("erase", site.job(), "--match", match, "--reason", "asked").expect(0);
+            assertThat(site.outcome()).isEqualTo("erasure-open");
+            compact(rows(3, tenant == 2 ? "a" : ""));
+            site.run("audit", site.job());
+        }
+
+        archive("retry", "a");
+        assertThat(site.outcome()).isNotEqualTo("VERIFIED");
+        archive("retry", "");
+        release();
+        site.run("audit", site.job()).expect(0);
+        assertThat(site.run("status", site.job(), "--json").json().path("erasures")).isEmpty();
+    }
+
+    /** Leaves one file of a new name, with the rows "aab" and these others. */
+    private void compact(String... others) throws Exception {
+        MoreFiles.deleteDirectoryContents(root.resolve("arc"));
+        site.write("arc/merged" + ++compactions + ".parquet", rows(1, "aab") + " UNION ALL " + String.join(" UNION ALL ", others));
     }
 
     @Test

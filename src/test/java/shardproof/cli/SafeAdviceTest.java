@@ -75,7 +75,7 @@ class SafeAdviceTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aHalfDeletedShardIsNeverToldToGoOnWithoutAnAudit(boolean archiveLosesRows) throws IOException, SQLException {
+    void aHalfDeletedShardIsNeverToldToGoOnWithoutARelease(boolean archiveLosesRows) throws IOException, SQLException {
         for (int id = 1; id <= 3; id++) {
             site.write("src/shard=0/" + id + ".parquet", row(id));
             site.write("arc/" + id + ".parquet", row(id));
@@ -92,7 +92,7 @@ class SafeAdviceTest {
         assertThat(shard.path("reason").asString())
                 .containsIgnoringCase("delete no more")
                 .contains(
-                        archiveLosesRows ? "holds only 2 rows in all, but owes 3" : "unless an audit has just passed");
+                        archiveLosesRows ? "holds only 2 rows in all, but owes 3" : "until a release prints them again");
         site.run("audit", site.job()).expect(archiveLosesRows ? 1 : 0);
     }
 

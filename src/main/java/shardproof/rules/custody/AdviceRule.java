@@ -51,7 +51,7 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
 
     public static final String RESTORE_THE_SOURCE =
             "Move any new or changed file out of the source, or export the whole shard again into a new folder,"
-                    + " and delete no more source files, not even from an earlier list, unless an audit has just passed";
+                    + " and delete no more source files, not even from an earlier list, until a release prints them again";
 
     /** For a source that no status file names. */
     public AdviceRule(Job job, List<Near> near, Doubts doubts) {

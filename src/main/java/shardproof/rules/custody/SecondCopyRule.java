@@ -1,5 +1,6 @@
 package shardproof.rules.custody;
 
+import shardproof.reconcile.SourceKeys;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -67,6 +68,31 @@ public record SecondCopyRule(Custody custody, Terms terms, String hashKey) {
                                 || (basis != null && hasFiles(owed, basis.source())));
     }
 
+    /** The record that has all rows of another but its late ones, and the keys of those. */
+    public record Parts(Provable base, SourceKeys lateKeys) {}
+
+    /** Null unless the record is a top-up that no gate has passed, or what erasures have left of one without taking a late row. */
+    public @Nullable Parts partsOfUngated(Provable record) {
+        if (!terms.keysRepeat() || hasPassedGate(record)) {
+            return null;
+        }
+        Provable verdict = record;
+        while (verdict != null && verdict.remainder() != null) {
+            verdict = OutdatingRule.parentsOf(custody, verdict).findFirst().orElse(null);
+        }
+        Decision.Basis basis = verdict == null ? null : verdict.basis();
+        TopUp topUp = basis == null ? null : basis.source().topUp();
+        SourceKeys keys = basis == null ? null : basis.keys();
+        if (topUp == null || keys == null) {
+            return null;
+        }
+        return new TopUpRule(custody, terms, hashKey)
+                .bases(record.shard(), requireNonNull(record.digest()), topUp.later()).stream()
+                        .findFirst()
+                        .map(base -> new Parts(base, keys))
+                        .orElse(null);
+    }
+
     /** The earlier placings under which the job still owes rows that a late one could equal. */
     public Set<Placing> formerPlacings() {
         return placedOtherwise()
@@ -107,7 +133,7 @@ public record SecondCopyRule(Custody custody, Terms terms, String hashKey) {
      * Why a shard may not pass although its archive is its source, or a top-up's parts; null if it may.
      *
      * @param late the rows of the source files that no open obligation covers
-     * @param erasing whether an open erasure has listed rows of the shard. Its list would pick their late copies too.
+     * @param erasing whether an open erasure may have rows left in the shard. Its list would pick their late copies too.
      */
     public @Nullable Refusal refusal(List<Obligation> owed, Digest archive, Digest late, boolean erasing) {
         List<Obligation> lacking = owed.stream()
@@ -118,7 +144,7 @@ public record SecondCopyRule(Custody custody, Terms terms, String hashKey) {
         if (erasing && (late.count() > 0 || !lacking.isEmpty())) {
             return new Refusal(
                     Code.ERASURE_OPEN,
-                    "under `unique: false`, a shard takes no late rows while an erasure of its rows is open, since nothing tells"
+                    "under `unique: false`, a shard takes no late rows while an open erasure has rows left in it, since nothing tells"
                             + " equal rows apart. Finish the erasure, and run audit");
         }
         if (lacking.isEmpty()) {

@@ -1,5 +1,6 @@
 package shardproof.control.custody.proof;
 
+import shardproof.rules.custody.SecondCopyRule;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -164,7 +165,33 @@ public final class ErasedRows {
                                 Remainder.of(picked.record()), picked.record().shard(), picked.pick(), added)
                         .thenCombine(
                                 sums.sum(picked.pick(), List.of(added)),
-                                (resting, selected) -> remainderOf(picked.record(), selected, resting)));
+                                (resting, selected) -> {
+                                    remainderOf(picked.record(), selected, resting);
+                                    return subtractFromBase(picked, added, selected, resting);
+                                })
+                        .thenCompose(base -> base));
+    }
+
+    /**
+     * No pick parts a top-up's base from late rows with the same keys, once they share a file. But if the erasure selects no row
+     * with a late key, it takes the same from both. The base needs that remainder, since the late rows are not owed yet.
+     */
+    private CompletableFuture<?> subtractFromBase(
+            Picked picked, StoredSelector added, SelectedSums selected, Remainder resting) {
+        Provable whole = picked.record();
+        ProofTask.Pick pick = picked.pick();
+        SecondCopyRule.Parts parts =
+                new SecondCopyRule(custody, whole.terms(), whole.hashKey()).partsOfUngated(whole);
+        if (parts == null || pick.keys() != null) {
+            return Futures.done();
+        }
+        var others = new ProofTask.Pick(pick.reading(), pick.only(), files.keys(parts.lateKeys(), true), pick.erased());
+        return sums.sum(others, List.of(added)).thenAccept(beside -> {
+            if (beside.changeOf(whole.shard()).equals(selected.changeOf(whole.shard()))
+                    && Remainder.of(parts.base()).equals(Remainder.of(whole))) {
+                remainderOf(parts.base(), selected, resting);
+            }
+        });
     }
 
     /** All rows in a record's scope as they are now, under its own terms, with the open erasures applied. */

@@ -36,7 +36,7 @@ final class RoundCustody implements RoundHooks {
     public void separateLaterRows(Map<Integer, CompletableFuture<ShardComparison>> compared, List<Integer> judged) {
         await(new TopUpStage(sides, stage).apply(compared, judged));
         await(new ListStage(sides, stage).apply(compared, judged));
-        await(new SecondCopyStage(sides).apply(compared, judged));
+        await(new SecondCopyStage(sides, stage).apply(compared, judged));
     }
 
     @Override

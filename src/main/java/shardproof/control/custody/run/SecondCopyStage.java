@@ -1,5 +1,8 @@
 package shardproof.control.custody.run;
 
+import shardproof.rules.custody.OpenErasures;
+import shardproof.control.custody.proof.ErasedRows;
+import shardproof.control.verify.CompareStage;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -26,7 +29,7 @@ import shardproof.rules.custody.SharedCopyRule;
 import shardproof.workstore.EvidenceStore;
 
 /** Gathers the facts for the {@link SecondCopyRule} and the {@link SharedCopyRule}, for the shards that are about to pass. */
-record SecondCopyStage(ScanStage sides) {
+record SecondCopyStage(ScanStage sides, CompareStage stage) {
     /** Replaces those of the comparisons, all of which have ended, that the rule refuses. */
     CompletableFuture<?> apply(Map<Integer, CompletableFuture<ShardComparison>> compared, List<Integer> judged) {
         if (!rule().applies(sides.session().ledger.custodies())) {
@@ -86,20 +89,29 @@ record SecondCopyStage(ScanStage sides) {
     }
 
     private CompletableFuture<ShardComparison> requireCopies(ShardComparison found, SecondCopyRule rule) {
-        Session session = sides.session();
-        JobState job = sides.listing().state();
         int shard = found.shard();
         Digest archive = found.facts().comparison().archive();
         List<Obligation> owed = rule.ofOtherFiles(shard, found.basis().source());
         if (owed.isEmpty()) {
             return completedFuture(found);
         }
-        boolean erasing = session.ledger.openErasures(job).selectors().stream()
-                .anyMatch(list -> list.concerns(session.job, shard));
-        return new LaterFiles(sides).sumUncovered(found).thenApply(late -> {
+        return new LaterFiles(sides).sumUncovered(found).thenCombine(isErasing(shard), (late, erasing) -> {
             require(rule.refusal(owed, archive, late.rows(), erasing));
             return found;
         });
+    }
+
+    /** An erasure that is carried out picks no late copy. It may stay open until this verdict has proved what it leaves. */
+    private CompletableFuture<Boolean> isErasing(int shard) {
+        Session session = sides.session();
+        OpenErasures open = session.ledger.openErasures(sides.listing().state());
+        if (open.selectors().stream().noneMatch(list -> list.concerns(session.job, shard))) {
+            return completedFuture(false);
+        }
+        return new ErasedRows(sides, stage.archive().join(), open)
+                .pending()
+                .thenApply(left -> !left.changeOf(shard).by().isEmpty()
+                        || !open.lostIn(session.job, shard, left.lost()).isEmpty());
     }
 
     private static void require(@Nullable Refusal refusal) {
