@@ -1,9 +1,9 @@
 package shardproof.cli;
 
-import com.google.common.io.MoreFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -345,13 +345,16 @@ class RepeatingKeysTest {
         archive("retry", "");
         release();
         site.run("audit", site.job()).expect(0);
-        assertThat(site.run("status", site.job(), "--json").json().path("erasures")).isEmpty();
+        assertThat(site.run("status", site.job(), "--json").json().path("erasures"))
+                .isEmpty();
     }
 
     /** Leaves one file of a new name, with the rows "aab" and these others. */
     private void compact(String... others) throws Exception {
         MoreFiles.deleteDirectoryContents(root.resolve("arc"));
-        site.write("arc/merged" + ++compactions + ".parquet", rows(1, "aab") + " UNION ALL " + String.join(" UNION ALL ", others));
+        site.write(
+                "arc/merged" + ++compactions + ".parquet",
+                rows(1, "aab") + " UNION ALL " + String.join(" UNION ALL ", others));
     }
 
     @Test

@@ -92,7 +92,9 @@ class SafeAdviceTest {
         assertThat(shard.path("reason").asString())
                 .containsIgnoringCase("delete no more")
                 .contains(
-                        archiveLosesRows ? "holds only 2 rows in all, but owes 3" : "until a release prints them again");
+                        archiveLosesRows
+                                ? "holds only 2 rows in all, but owes 3"
+                                : "until a release prints them again");
         site.run("audit", site.job()).expect(archiveLosesRows ? 1 : 0);
     }
 

@@ -1,6 +1,5 @@
 package shardproof.rules.custody;
 
-import shardproof.reconcile.SourceKeys;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -13,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.reconcile.Digest;
+import shardproof.reconcile.SourceKeys;
 import shardproof.rules.Decision;
 import shardproof.rules.Placing;
 import shardproof.rules.Release;
@@ -169,7 +169,7 @@ public record SecondCopyRule(Custody custody, Terms terms, String hashKey) {
     public static String whyNoTopUp(Digest archive, Digest late) {
         return "it is no top-up, since the archive's %s rows are not exactly the owed ones and the %s late ones. %s"
                         .formatted(archive.count(), late.count(), WHY)
-                + ". Rows that were verified, but never certified or released, count as late and must be in the export";
+                + ", and a verified row stays late until it has passed the gate";
     }
 
     /** Whether the ledger may have lost a release of the shard, whose copies could pass for those of its late rows. */

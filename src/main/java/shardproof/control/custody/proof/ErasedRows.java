@@ -1,6 +1,5 @@
 package shardproof.control.custody.proof;
 
-import shardproof.rules.custody.SecondCopyRule;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -31,6 +30,7 @@ import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.Remainder;
+import shardproof.rules.custody.SecondCopyRule;
 import shardproof.rules.custody.SurplusRule;
 import shardproof.rules.custody.TopUpRule;
 import shardproof.task.ProofSums;
@@ -163,12 +163,10 @@ public final class ErasedRows {
                 records,
                 picked -> sums.after(
                                 Remainder.of(picked.record()), picked.record().shard(), picked.pick(), added)
-                        .thenCombine(
-                                sums.sum(picked.pick(), List.of(added)),
-                                (resting, selected) -> {
-                                    remainderOf(picked.record(), selected, resting);
-                                    return subtractFromBase(picked, added, selected, resting);
-                                })
+                        .thenCombine(sums.sum(picked.pick(), List.of(added)), (resting, selected) -> {
+                            remainderOf(picked.record(), selected, resting);
+                            return subtractFromBase(picked, added, selected, resting);
+                        })
                         .thenCompose(base -> base));
     }
 
@@ -180,8 +178,7 @@ public final class ErasedRows {
             Picked picked, StoredSelector added, SelectedSums selected, Remainder resting) {
         Provable whole = picked.record();
         ProofTask.Pick pick = picked.pick();
-        SecondCopyRule.Parts parts =
-                new SecondCopyRule(custody, whole.terms(), whole.hashKey()).partsOfUngated(whole);
+        SecondCopyRule.Parts parts = new SecondCopyRule(custody, whole.terms(), whole.hashKey()).partsOfUngated(whole);
         if (parts == null || pick.keys() != null) {
             return Futures.done();
         }

@@ -1,8 +1,5 @@
 package shardproof.control.custody.run;
 
-import shardproof.rules.custody.OpenErasures;
-import shardproof.control.custody.proof.ErasedRows;
-import shardproof.control.verify.CompareStage;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -13,17 +10,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
+import shardproof.control.custody.proof.ErasedRows;
 import shardproof.control.custody.proof.MapEdits;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.scans.ScanStage;
 import shardproof.control.tasks.Session;
+import shardproof.control.verify.CompareStage;
 import shardproof.control.verify.ShardComparison;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Digest;
 import shardproof.rules.Judge;
 import shardproof.rules.Placing;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.SecondCopyRule;
 import shardproof.rules.custody.SharedCopyRule;
 import shardproof.workstore.EvidenceStore;

@@ -393,7 +393,9 @@ class ReleasedShardTest extends OnSite {
         assertThat(verdicts(status)).containsExactly(VERIFIED, REFUSED, VERIFIED);
         assertThat(reason(status, 1))
                 .contains(
-                        "holds 3 rows in all, fewer than the 6", "manifest is lost", "until a release prints them again");
+                        "holds 3 rows in all, fewer than the 6",
+                        "manifest is lost",
+                        "until a release prints them again");
         assertThat(status.shards().get(1).offenders()).isNullOrEmpty();
 
         site.delete(source(1));
