@@ -38,7 +38,7 @@ import shardproof.task.Result;
  * @param relied the obligations for which {@link ProbeTask.Expiry#eachFile each file} is asked
  */
 record HomeExpiry(Session session, Home home, Predicate<Obligation> relied) {
-    /** A gate may ask for witnesses in every other table's home at once, so those are cut more coarsely than its own archive. */
+    /** A gate may ask in every other table's home at once, so those are cut more coarsely than its own archive. */
     private static final int PAGES_PER_PART = 16;
 
     /** A proof, and the archive in which it was made. */
@@ -104,7 +104,7 @@ record HomeExpiry(Session session, Home home, Predicate<Obligation> relied) {
         List<Integer> shards = SearchedFiles.shardsOf(
                 Lists.transform(group, held -> held.proof().by()));
         var archive = new ProbeTask.AnyArchive(files.layout(), files.places());
-        int parts = ManifestInspector.parts(eachFile ? pages : Math.ceilDiv(pages, PAGES_PER_PART));
+        int parts = ManifestInspector.parts(Math.ceilDiv(pages, PAGES_PER_PART));
         return node.thenCompose(name -> ExpiryDates.ask(
                 files.look(), new ProbeTask.Expiry(name, shards, 0, parts, false, archive, eachFile), true));
     }

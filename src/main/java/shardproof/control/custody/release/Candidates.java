@@ -41,7 +41,10 @@ final class Candidates {
     /** Takes the objections that a waiver could answer. */
     final WaiverScope waiver;
 
-    private final SortedMap<Integer, Decision.Basis> bases = new TreeMap<>();
+    /** Takes what speaks for the shards. */
+ final Dossier dossier;
+
+private final SortedMap<Integer, Decision.Basis> bases = new TreeMap<>();
     private final ListMultimap<Integer, Refusal> objections = ArrayListMultimap.create();
 
     Candidates(Session session, Request.Check request, String caller) {
@@ -49,6 +52,7 @@ final class Candidates {
         this.request = request;
         this.caller = caller;
         before = session.state();
+dossier = new Dossier(session.alarms::ticks);
         request.claims().stream()
                 .map(Request.Claim::shard)
                 .filter(shard -> isShard(shard) && before.shard(shard).verdict() == Verdict.VERIFIED)

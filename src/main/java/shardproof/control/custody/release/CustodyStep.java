@@ -1,5 +1,12 @@
 package shardproof.control.custody.release;
 
+import java.util.stream.Collectors;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
+import java.util.function.Predicate;
+import shardproof.common.Refusal;
+import shardproof.rules.custody.Clearance;
+import shardproof.rules.custody.Clearance.Test;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -44,7 +51,7 @@ import shardproof.rules.custody.Risk;
 
 /**
  * Holds the candidates against every obligation in the ledger, and records an obligation for each that passes. Before that,
- * it repeats each test whose {@link Premises} have changed. The ledger takes the record only if no obligation has arrived since.
+ * it repeats each test whose {@link Premises} have changed. A repeat that asks a store calls for a new listing. The ledger takes the record only if no obligation has arrived since.
  */
 final class CustodyStep {
     /** Compaction voids verdicts too, and may never pause. After so many repeats, nobody begins to look for more changes. */
@@ -53,7 +60,8 @@ final class CustodyStep {
     private final Candidates candidates;
     private final Session session;
     private final Request.Check request;
-    private final TableNames tables;
+    private final Dossier dossier;
+private final TableNames tables;
     private final SourceFolderIds folders;
     private final HomeMoves moves;
     private final LastCopyStep lastCopies;
@@ -67,7 +75,10 @@ final class CustodyStep {
 
     private final Map<Integer, Set<String>> tablesByShard = new HashMap<>();
 
-    private Premises tested = Premises.NONE;
+    /** The shards that the last check has passed, under the ledger for which the answer was recorded. */
+private Set<Integer> cleared = Set.of();
+
+private Premises tested = Premises.NONE;
     private int outdated;
 
     /** {@code archiveTests} hold the job's own archive against its store and its sources. */
@@ -77,6 +88,7 @@ final class CustodyStep {
         this.candidates = candidates;
         session = candidates.session;
         request = candidates.request;
+dossier = candidates.dossier;
 
         ticket = session.precedence.ticket();
         tables = new TableNames(session);
@@ -107,7 +119,7 @@ final class CustodyStep {
     }
 
     /** Runs the tests that are due. */
-    CompletableFuture<Void> inspect() {
+    private CompletableFuture<Void> inspect() {
         if (candidates.shards().isEmpty()) {
             return Futures.done();
         }
@@ -125,38 +137,49 @@ final class CustodyStep {
         moves.forget(due);
         new OutdatedStep(candidates).inspect();
         return CompletableFuture.allOf(
-                due.archive() ? archiveTests.get() : Futures.done(),
+                due.archive() ? dossier.askingStores(archiveTests.get()) : Futures.done(),
                 candidates.objectIfFailed(
-                        candidates.shards(), new ReplicaStep(candidates).inspect(covering, open.values())),
+                        candidates.shards(), dossier.test(Test.REPLICAS, () -> new ReplicaStep(candidates).inspect(covering, open.values()))),
                 folders.find(),
                 nameTables()
                         .thenCompose(named -> candidates.objectIfFailed(
                                 candidates.shards(),
-                                new ClearedFileStep(candidates)
-                                        .inspect(covering)
-                                        .thenCompose(done -> lastCopies.inspect(owing, open))
-                                        .thenCompose(done -> sharedCopies.inspect(owing, untested)))));
+                                dossier.test(Test.CLEARED_FILES, () -> new ClearedFileStep(candidates).inspect(covering))
+ .thenCompose(done -> dossier.test(Test.LAST_COPIES, () -> lastCopies.inspect(owing, open)))
+ .thenCompose(done -> dossier.test(Test.SHARED_COPIES, () -> sharedCopies.inspect(owing, untested))))));
     }
 
-    /** Finds the obligations that a release of these shards moves. It may read the whole archive, so it comes before the listing. */
-    CompletableFuture<?> prepareMoves() {
-        return candidates.objectIfFailed(candidates.shards(), moves(candidates.shards()));
+    /** Runs the tests that are due, and finds the obligations that a release moves. Either may read whole archives. */
+    CompletableFuture<?> prepare() {
+        return inspect().thenCompose(done -> candidates.objectIfFailed(
+                candidates.shards(), dossier.test(Test.MOVES, () -> moves(candidates.shards()))));
+    }
+
+    /** Repeats what has come due while the other tests ran, so that the listing need not be repeated for it. */
+    CompletableFuture<?> catchUp() {
+        return isOutdated() ? prepare() : Futures.done();
     }
 
     /**
      * Records the obligations, one gate of this job at a time, since each would make the others' records stale.
      *
      * @param passing the claims that pass now; it throws if their caller gets no answer
+     * @return false if nothing is recorded, because a repeated test has outdated the listing
      */
-    CompletableFuture<Void> record(ListingSnapshot listing, Supplier<List<Request.Claim>> passing) {
-        return session.grants.take(() -> attempt(listing, passing)).whenComplete((_, _) -> ticket.end());
+    CompletableFuture<Boolean> record(ListingSnapshot listing, Supplier<List<Request.Claim>> passing) {
+        return session.grants.take(() -> attempt(listing, passing));
+    }
+
+    /** Gives up any precedence over other commands. */
+    void end() {
+        ticket.end();
     }
 
     /** No permission is given that the ledger does not have, since every other job must respect it. */
     boolean isRecorded(Request.Claim claim, JobState now) {
         ShardState state = now.shard(claim.shard());
         String certificate = requireNonNull(state.statement());
-        return now.custody().recorded(claim.shard(), kind(), certificate) != null
+        return cleared.contains(claim.shard()) && now.custody().recorded(claim.shard(), kind(), certificate) != null
                 && !needsWaiver(claim.shard(), now.custody())
                 && (!request.release()
                         || (state.receipt() != null
@@ -164,14 +187,21 @@ final class CustodyStep {
                                         state.receipt(), claim.liveRows(), databases.table(claim.shard()))));
     }
 
-    private CompletableFuture<Void> attempt(ListingSnapshot listing, Supplier<List<Request.Claim>> passing) {
+    private CompletableFuture<Boolean> attempt(ListingSnapshot listing, Supplier<List<Request.Claim>> passing) {
         Fence fence = session.ledger.fence();
-        return inspect().thenCompose(inspected -> {
+        cleared = Set.of();
+return (isOutdated() ? prepare() : inspect()).thenCompose(inspected -> {
             if (isOutdated()) {
                 return repeat(listing, passing);
             }
             JobState now = session.state();
             losses.inspect(now.custody(), listing);
+            dossier.ended(Test.LOSSES);
+            if (!dossier.listingIsCurrent() && !passing.get().isEmpty()) {
+                ticket.overtaken();
+                return completedFuture(false);
+            }
+            clear(Lists.transform(passing.get(), Request.Claim::shard));
             List<Request.Claim> claims = passing.get();
             Command.Stamp stamp = session.environment.stamp(candidates.caller);
             List<CustodyCommand.Grant> grants = claims.stream()
@@ -179,18 +209,20 @@ final class CustodyStep {
                     .map(claim -> grant(claim, now, stamp))
                     .toList();
             if (grants.isEmpty()) {
-                return claims.isEmpty() ? Futures.done() : requireNoRecovery();
+                return (claims.isEmpty() ? Futures.done() : requireNoRecovery()).thenApply(done -> true);
             }
             List<Obligation> added = Lists.transform(grants, CustodyCommand.Grant::obligation);
             List<Integer> shards = Lists.transform(added, Obligation::shard);
-            CompletableFuture<Map<String, Home>> moved = TaskFailures.ignore(moves(shards), Map.of());
+            CompletableFuture<Map<String, Home>> moving = moves(shards);
+            CompletableFuture<Map<String, Home>> moved = candidates.objectIfFailed(shards, moving)
+                    .thenCompose(done -> TaskFailures.ignore(moving, Map.of()));
             CompletableFuture<List<String>> cautions = lists.inCopies(added);
             CompletableFuture<List<Heir>> remainders =
                     moved.thenCompose(homes -> ScannedArchive.remaindersOf(session, listing, added, homes));
             return CompletableFuture.allOf(moved, cautions, remainders)
                     .thenCompose(known -> lists.find(added))
                     .thenCompose(voids -> requireNoRecovery().thenApply(current -> voids))
-                    .thenCompose(voids -> passing.get().equals(claims) && !isOutdated()
+                    .thenCompose(voids -> passing.get().equals(claims) && !isOutdated() && dossier.listingIsCurrent()
                             ? session.attempt(new CustodyCommand.Owe(
                                             session.job.name(),
                                             grants,
@@ -206,12 +238,33 @@ final class CustodyStep {
                                     .thenApply(outcome -> outcome.effect() != Outcome.Effect.UNMET
                                             || fence.equals(session.ledger.fence()))
                             : completedFuture(false))
-                    .thenCompose(settled -> settled ? Futures.done() : repeat(listing, passing));
+                    .thenCompose(settled -> settled ? completedFuture(true) : repeat(listing, passing));
         });
     }
 
-    /** A gate ends only with its caller, so it goes on even when its precedence has run out. */
-    private CompletableFuture<Void> repeat(ListingSnapshot listing, Supplier<List<Request.Claim>> passing) {
+    /** Has the {@link Clearance} judge the shards to which no step objects. */
+    private void clear(List<Integer> shards) {
+        Map<Integer, String> certificates = Maps.toMap(shards, candidates::certificate);
+        Map<Integer, Refusal> refusals = dossier.clearance()
+                .refusals(certificates, session.ledger.custodies(), Maps.toMap(shards, this::waivedFor), _ -> false);
+        refusals.forEach(candidates::object);
+        cleared = Sets.difference(certificates.keySet(), refusals.keySet());
+    }
+
+    /** Accepts the obligations whose last copy a waiver gives up, be it recorded or the caller's. */
+    private Predicate<Obligation> waivedFor(int shard) {
+        Supplier<Set<String>> now = Suppliers.memoize(() -> candidates.waiver.answered(shard).stream()
+                .filter(risk -> risk.kind() == Risk.Kind.LAST_COPY)
+                .flatMap(risk -> risk.obligations().stream())
+                .map(Obligation::id)
+                .collect(Collectors.toSet()));
+        return session.state().custody().waivers()
+                .namedFor(candidates.certificate(shard), Risk.Kind.LAST_COPY, Obligation::job)
+                .or(owed -> now.get().contains(owed.id()));
+    }
+
+/** A gate ends only with its caller, so it goes on even when its precedence has run out. */
+    private CompletableFuture<Boolean> repeat(ListingSnapshot listing, Supplier<List<Request.Claim>> passing) {
         ticket.overtaken();
         if (isOutdated() && ++outdated >= REPEATS_BEFORE_LULL) {
             ticket.askForLull();

@@ -142,8 +142,8 @@ final class HomeMoves {
                 .map(Home::folder)
                 .distinct()
                 .filter(folder -> own.stream().noneMatch(home -> Locations.overlap(home, folder)));
-        return owing.provedApart(
-                        session, unknown, Stream.concat(without.stream(), left).toList(), _ -> true)
+        var proofs = owing.provedApart(session, unknown, Stream.concat(without.stream(), left).toList(), _ -> true);
+return (unknown.isEmpty() ? proofs : candidates.dossier.askingStores(proofs))
                 .thenApply(proved -> {
                     unknown.forEach(each -> staysAtHome.put(each.id(), without, proved.contains(each.id())));
                     return copied.stream()
@@ -162,7 +162,7 @@ final class HomeMoves {
                         LinkedHashMap::new,
                         Collectors.mapping(Owed::obligation, Collectors.toList())));
         byHome.forEach((home, obligations) -> searches = searches.thenCompose(
-                done -> owing.provedAt(session, home, obligations).thenAccept(found::putAll)));
+                done -> candidates.dossier.askingStores(owing.provedAt(session, home, obligations)).thenAccept(found::putAll)));
         return searches.thenApply(done -> found);
     }
 }

@@ -1,5 +1,8 @@
 package shardproof.control.custody.release;
 
+import java.util.BitSet;
+import shardproof.rules.custody.Clearance.Grounds;
+import shardproof.rules.custody.Clearance;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -79,6 +82,7 @@ final class LastCopyStep {
     /** Holds each candidate's source against these obligations. */
     CompletableFuture<?> inspect(Owing owing, Map<Obligation, List<Home>> obligations) {
         obligations.keySet().forEach(owed -> foundAtHome.remove(owed.id()));
+candidates.dossier.forget(obligations.keySet());
         Map<Job.Source, List<Integer>> byExport = candidates.shards().stream()
                 .collect(Collectors.groupingBy(candidates::export, LinkedHashMap::new, Collectors.toList()));
         List<Alike> alike = group(owing, obligations);
@@ -106,11 +110,19 @@ final class LastCopyStep {
 
     private CompletableFuture<Void> inspect(Owing owing, List<Alike> all, Job.Source export, List<Integer> shards) {
         LastCopyRule rule = LastCopyRule.of(session.job, export.settings());
-        List<Alike> doubtful =
-                all.stream().filter(alike -> !rule.excuses(alike.first())).toList();
+        List<Alike> doubtful = new ArrayList<>();
+        BitSet each = Clearance.setOf(shards);
+        for (Alike alike : all) {
+            if (rule.excuses(alike.first())) {
+                candidates.dossier.note(alike.all(), Grounds::kept, each);
+            } else {
+                doubtful.add(alike);
+            }
+        }
         String folder = Locations.topFolder(requireNonNull(export.path()));
         return Futures.each(
                         doubtful.isEmpty() ? List.of() : shards, shard -> byFooters(question(shard, rule, doubtful)))
+                .thenApply(questions -> noteKept(doubtful, questions))
                 .thenCompose(questions -> questions.stream()
                                 .allMatch(question -> question.open().isEmpty())
                         ? Futures.done()
@@ -121,6 +133,20 @@ final class LastCopyStep {
                                                 doubtful, alike -> alike.first().homes()))
                                 .thenCompose(
                                         overlapping -> prove(owing, questions, Owing.foldersOf(folder, overlapping))));
+    }
+
+    /** Notes the obligations that the footers of each shard's source excuse. */
+    private List<Question> noteKept(List<Alike> doubtful, List<Question> questions) {
+        Map<LastCopyRule, BitSet> byRule = new IdentityHashMap<>();
+        Map<SourceTraits, LastCopyRule> rules = new HashMap<>();
+        for (Question question : questions) {
+            LastCopyRule rule = rules.computeIfAbsent(question.rule().traits(), _ -> question.rule());
+            byRule.computeIfAbsent(rule, _ -> new BitSet()).set(question.shard());
+        }
+        byRule.forEach((rule, shards) -> doubtful.stream()
+                .filter(alike -> rule.excuses(alike.first()))
+                .forEach(alike -> candidates.dossier.note(alike.all(), Grounds::kept, shards)));
+        return questions;
     }
 
     private Question question(int shard, LastCopyRule rule, List<Alike> doubtful) {
@@ -171,8 +197,9 @@ final class LastCopyStep {
                 .filter(owed -> !owed.isBlank())
                 .toList();
 
-        return new ServedHomes(candidates, Lists.transform(questions, Question::shard))
-                .provedApart(owing, asking, without, _ -> !candidates.request.certificateOnly())
+        List<Integer> shards = Lists.transform(questions, Question::shard);
+        return candidates.dossier.askingStores(new ServedHomes(candidates, shards)
+                .provedApart(owing, asking, without, _ -> !candidates.request.certificateOnly()))
                 .thenCompose(found -> {
                     Set<String> proved = found.lasting();
                     foundAtHome.addAll(proved);
@@ -186,7 +213,8 @@ final class LastCopyStep {
                             .thenApply(moved -> new AtHomes(Sets.union(proved, moved.keySet()), found.fleeting()));
                 })
                 .thenAccept(found -> {
-                    IdentityHashMap<Alike, List<Obligation>> unproved = new IdentityHashMap<>();
+                    candidates.dossier.note(asking.stream().filter(owed -> found.lasting().contains(owed.id())).toList(), Grounds::read, Clearance.setOf(shards));
+IdentityHashMap<Alike, List<Obligation>> unproved = new IdentityHashMap<>();
                     questions.forEach(question -> question.open()
                             .forEach(alike -> putAtRisk(
                                     owing,

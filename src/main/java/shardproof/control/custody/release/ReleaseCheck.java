@@ -1,5 +1,6 @@
 package shardproof.control.custody.release;
 
+import shardproof.rules.custody.Clearance.Test;
 import static shardproof.control.runtime.Procedures.await;
 
 import java.util.List;
@@ -38,7 +39,8 @@ import shardproof.task.Result;
 
 /**
  * The gate, and the only path to a certificate or a release. Its steps gather the facts for the {@link ReleaseRule}. What
- * is slow comes before the listing, so that the answer follows the listing as closely as it can.
+ * is slow comes before the listing, so that the answer follows the listing as closely as it can. The last word is the
+ * {@link shardproof.rules.custody.Clearance}'s.
  */
 public final class ReleaseCheck {
     /** A check starts again if a work object is lost under it. */
@@ -53,7 +55,8 @@ public final class ReleaseCheck {
     private final int attempt;
 
     private final Candidates candidates;
-    private final ManifestStep manifests;
+    private final Dossier dossier;
+private final ManifestStep manifests;
     private final StorageStep storage;
     private final DeletableStep deletable;
     private final DatabaseStep databases;
@@ -77,14 +80,15 @@ public final class ReleaseCheck {
         this.attempt = attempt;
         key = Statements.signingKey(session.ledger);
         candidates = new Candidates(session, request, caller);
-        manifests = new ManifestStep(candidates);
+        dossier = candidates.dossier;
+manifests = new ManifestStep(candidates);
         storage = new StorageStep(candidates);
         deletable = new DeletableStep(candidates);
         databases = new DatabaseStep(candidates, patience, detector.surveys);
         custody = new CustodyStep(
                 candidates,
                 databases,
-                () -> CompletableFuture.allOf(storage.inspect(), new TwinStep(candidates).inspect()));
+                () -> CompletableFuture.allOf(dossier.test(Test.STORAGE, storage::inspect), dossier.test(Test.TWINS, new TwinStep(candidates)::inspect)));
     }
 
     /** A check for a run, which no caller has to wait for. */
@@ -134,23 +138,35 @@ public final class ReleaseCheck {
     private Reply.Checked check() {
         patience.await(FormerActs.recallDoubts(session));
         compareDatabases();
+        dossier.ended(Test.DATABASES);
         patience.await(session.checks.after(session.environment.procedures().run(this::beforeListing)));
-        patience.require();
-
-        ListingSnapshot listing = patience.await(new ListingStep(candidates, detector).list());
-        inspectFolder(listing);
-        if (request.release()) {
-            patience.await(deletable.find(
-                    passing(listing.state()).stream().map(Request.Claim::shard).toList(), listing));
+        try {
+            while (!listAndRecord()) {
+                patience.await(session.checks.after(custody.catchUp()));
+            }
+        } finally {
+            custody.end();
         }
-        // What follows a record is finished even if the caller has left.
-        await(custody.record(listing, this::grantable));
         await(GateTallies.keep(session, candidates.shards()));
         await(databases.forgetSlices());
         return await(databases.endAlarms(await(outcomes())));
     }
 
-    /** This can take hours, so it comes before all other facts. No server is read for a claim that has failed already. */
+    /** Returns false if the listing is outdated. */
+    private boolean listAndRecord() {
+        patience.require();
+        ListingSnapshot listing = patience.await(dossier.list(new ListingStep(candidates, detector)::list));
+        inspectFolder(listing);
+        dossier.ended(Test.ARCHIVE_FOLDER);
+        if (request.release()) {
+            patience.await(deletable.find(
+                    passing(listing.state()).stream().map(Request.Claim::shard).toList(), listing));
+        }
+        // What follows a record is finished even if the caller has left.
+        return await(custody.record(listing, this::grantable));
+    }
+
+/** This can take hours, so it comes before all other facts. No server is read for a claim that has failed already. */
     private void compareDatabases() {
         JobState state = candidates.before;
         List<Request.Claim> claims = request.claims().stream()
@@ -171,10 +187,11 @@ public final class ReleaseCheck {
         patience.await(detector.admitWorkers());
         patience.await(manifests.replaceLostPages());
         patience.await(CompletableFuture.allOf(
-                manifests.inspect(),
-                custody.inspect().thenCompose(tested -> custody.prepareMoves()),
-                confirmSources(),
+                dossier.test(Test.MANIFESTS, manifests::inspect),
+                custody.prepare(),
+                dossier.test(Test.SOURCE_FILES, this::confirmSources),
                 checkSignatures()));
+        patience.await(custody.catchUp());
     }
 
     /** A signature takes a millisecond, so the loop is left to find the answers in {@link #presented}. */

@@ -87,8 +87,8 @@ final class SharedCopyStep {
         // An heir may still name this archive, whose files prove nothing here.
         List<String> without = asked.stream().anyMatch(this::isNamedWithin) ? List.of() : List.of(archive);
         boolean permitsDeletion = !candidates.request.certificateOnly();
-        return owing.provedApart(session, asked, without, List.of(), _ -> permitsDeletion)
-                .thenAccept(found -> {
+        CompletableFuture<AtHomes> proofs = owing.provedApart(session, asked, without, List.of(), _ -> permitsDeletion);
+return (asked.isEmpty() ? proofs : candidates.dossier.askingStores(proofs)).thenAccept(found -> {
                     foundAtHome.addAll(found.lasting());
                     for (int shard : candidates.shards()) {
                         Predicate<Obligation> waived = session.state()
