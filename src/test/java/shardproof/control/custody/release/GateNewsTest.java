@@ -120,7 +120,26 @@ class GateNewsTest extends OnErasures {
                 .allSatisfy(owed -> assertThat(owed.home().folder()).endsWith(withdrawn ? "/archive/" : "/cold/"));
     }
 
-    private boolean holdsRunsBack() {
+    /** Another table passes its gate while this one lists, and a file goes while that table is proved. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aProofThatComesAfterTheListingCallsForAnother(boolean lost) throws IOException {
+        site.verify();
+        Job notes = site.job();
+        verifySlimCopy();
+        site.store.once(Moment.BEFORE_LISTING, "/slim/", 1, () -> {
+            site.call(new Request.Check(notes, List.of(new Request.Claim(0, null, null)), false, true));
+            site.store.once(Moment.BEFORE_LISTING, "/archive/", 1, () -> {
+                if (lost) {
+                    site.delete("slim/all");
+                }
+            });
+        });
+
+        assertThat(site.release(0, null).code()).isEqualTo(lost ? Code.NOT_VERIFIED : null);
+    }
+
+private boolean holdsRunsBack() {
         return site.call(new Request.Overview()).waits().stream().anyMatch(why -> why.startsWith("New runs wait"));
     }
 
