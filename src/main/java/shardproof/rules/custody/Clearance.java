@@ -1,6 +1,7 @@
 package shardproof.rules.custody;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.EnumSet;
@@ -78,10 +79,15 @@ public record Clearance(Set<Test> ended, boolean listedAfterTests, Map<String, G
             for (Obligation owed : custody.obligations()) {
                 if (owed.isOpen()) {
                     unexplained(owed, open, mayHaveRotted).stream()
-                            .filter(shard -> !requireNonNull(certificates.get(shard)).equals(owed.certificate()))
-                            .filter(shard -> !waived.getOrDefault(shard, _ -> false).test(owed))
+                            .filter(shard ->
+                                    !requireNonNull(certificates.get(shard)).equals(owed.certificate()))
+                            .filter(shard ->
+                                    !waived.getOrDefault(shard, _ -> false).test(owed))
                             .forEach(shard -> {
-                                refusals.put(shard, lacking("evidence that this source is not needed for " + ObligationText.describe(owed)));
+                                refusals.put(
+                                        shard,
+                                        lacking("evidence that this source is not needed for "
+                                                + ObligationText.describe(owed)));
                                 open.clear(shard);
                             });
                 }

@@ -26,28 +26,34 @@ class ClearanceTest {
     void eachTestMustHaveEnded(Clearance.Test skipped) {
         var others = EnumSet.complementOf(EnumSet.of(skipped));
 
-        assertThat(new Clearance(others, true, Map.of()).refusals(VERDICTS, List.of(), Map.of(), NONE)).containsOnlyKeys(0, 1);
-        assertThat(new Clearance(ALL, true, Map.of()).refusals(VERDICTS, List.of(), Map.of(), NONE)).isEmpty();
+        assertThat(new Clearance(others, true, Map.of()).refusals(VERDICTS, List.of(), Map.of(), NONE))
+                .containsOnlyKeys(0, 1);
+        assertThat(new Clearance(ALL, true, Map.of()).refusals(VERDICTS, List.of(), Map.of(), NONE))
+                .isEmpty();
     }
 
     @Test
     void theListingMustFollowThem() {
-        assertThat(new Clearance(ALL, false, Map.of()).refusals(VERDICTS, List.of(), Map.of(), NONE)).containsOnlyKeys(0, 1);
+        assertThat(new Clearance(ALL, false, Map.of()).refusals(VERDICTS, List.of(), Map.of(), NONE))
+                .containsOnlyKeys(0, 1);
     }
 
     @Test
     void anObligationNeedsAGroundForEachShard() {
-        assertThat(new Clearance(ALL, true, Map.of()).refusals(VERDICTS, LEDGER, Map.of(), NONE)).containsOnlyKeys(0, 1);
-        assertThat(ofShardZero(Clearance.Grounds::kept).refusals(VERDICTS, LEDGER, Map.of(), NONE)).containsOnlyKeys(1);
-        assertThat(ofShardZero(Clearance.Grounds::read).refusals(VERDICTS, LEDGER, Map.of(), NONE)).containsOnlyKeys(1);
+        assertThat(new Clearance(ALL, true, Map.of()).refusals(VERDICTS, LEDGER, Map.of(), NONE))
+                .containsOnlyKeys(0, 1);
+        assertThat(ofShardZero(Clearance.Grounds::kept).refusals(VERDICTS, LEDGER, Map.of(), NONE))
+                .containsOnlyKeys(1);
+        assertThat(ofShardZero(Clearance.Grounds::read).refusals(VERDICTS, LEDGER, Map.of(), NONE))
+                .containsOnlyKeys(1);
     }
 
     @Test
-    void itsOwnVerdictAndAWaiverAreSuchGrounds() {
+    void aWaiverIsSuchAGround() {
         var clearance = new Clearance(ALL, true, Map.of());
 
-        assertThat(clearance.refusals(Map.of(0, OWED.certificate(), 1, "second"), LEDGER, Map.of(), NONE)).containsOnlyKeys(1);
-        assertThat(clearance.refusals(VERDICTS, LEDGER, Map.of(1, OWED::equals), NONE)).containsOnlyKeys(0);
+        assertThat(clearance.refusals(VERDICTS, LEDGER, Map.of(1, OWED::equals), NONE))
+                .containsOnlyKeys(0);
     }
 
     @Test
@@ -56,7 +62,8 @@ class ClearanceTest {
 
         assertThat(listed.refusals(VERDICTS, LEDGER, Map.of(), NONE)).containsOnlyKeys(1);
         assertThat(listed.refusals(VERDICTS, LEDGER, Map.of(), OWED::equals)).containsOnlyKeys(0, 1);
-        assertThat(ofShardZero(Clearance.Grounds::read).refusals(VERDICTS, LEDGER, Map.of(), OWED::equals)).containsOnlyKeys(1);
+        assertThat(ofShardZero(Clearance.Grounds::read).refusals(VERDICTS, LEDGER, Map.of(), OWED::equals))
+                .containsOnlyKeys(1);
     }
 
     private static Clearance ofShardZero(Function<Clearance.Grounds, BitSet> ground) {

@@ -42,9 +42,9 @@ final class Candidates {
     final WaiverScope waiver;
 
     /** Takes what speaks for the shards. */
- final Dossier dossier;
+    final Dossier dossier;
 
-private final SortedMap<Integer, Decision.Basis> bases = new TreeMap<>();
+    private final SortedMap<Integer, Decision.Basis> bases = new TreeMap<>();
     private final ListMultimap<Integer, Refusal> objections = ArrayListMultimap.create();
 
     Candidates(Session session, Request.Check request, String caller) {
@@ -52,7 +52,7 @@ private final SortedMap<Integer, Decision.Basis> bases = new TreeMap<>();
         this.request = request;
         this.caller = caller;
         before = session.state();
-dossier = new Dossier(session.alarms::ticks);
+        dossier = new Dossier(session.alarms::ticks);
         request.claims().stream()
                 .map(Request.Claim::shard)
                 .filter(shard -> isShard(shard) && before.shard(shard).verdict() == Verdict.VERIFIED)

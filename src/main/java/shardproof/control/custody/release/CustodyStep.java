@@ -1,16 +1,11 @@
 package shardproof.control.custody.release;
 
-import java.util.stream.Collectors;
-import com.google.common.base.Suppliers;
-import com.google.common.collect.Maps;
-import java.util.function.Predicate;
-import shardproof.common.Refusal;
-import shardproof.rules.custody.Clearance;
-import shardproof.rules.custody.Clearance.Test;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import java.util.Collection;
@@ -20,10 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Request;
+import shardproof.common.Refusal;
 import shardproof.control.custody.proof.ScannedArchive;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.Precedence;
@@ -41,6 +39,8 @@ import shardproof.log.Log;
 import shardproof.rules.ShardState;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.ActRule;
+import shardproof.rules.custody.Clearance;
+import shardproof.rules.custody.Clearance.Test;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Home;
@@ -61,7 +61,7 @@ final class CustodyStep {
     private final Session session;
     private final Request.Check request;
     private final Dossier dossier;
-private final TableNames tables;
+    private final TableNames tables;
     private final SourceFolderIds folders;
     private final HomeMoves moves;
     private final LastCopyStep lastCopies;
@@ -76,9 +76,9 @@ private final TableNames tables;
     private final Map<Integer, Set<String>> tablesByShard = new HashMap<>();
 
     /** The shards that the last check has passed, under the ledger for which the answer was recorded. */
-private Set<Integer> cleared = Set.of();
+    private Set<Integer> cleared = Set.of();
 
-private Premises tested = Premises.NONE;
+    private Premises tested = Premises.NONE;
     private int outdated;
 
     /** {@code archiveTests} hold the job's own archive against its store and its sources. */
@@ -88,7 +88,7 @@ private Premises tested = Premises.NONE;
         this.candidates = candidates;
         session = candidates.session;
         request = candidates.request;
-dossier = candidates.dossier;
+        dossier = candidates.dossier;
 
         ticket = session.precedence.ticket();
         tables = new TableNames(session);
@@ -139,20 +139,27 @@ dossier = candidates.dossier;
         return CompletableFuture.allOf(
                 due.archive() ? dossier.askingStores(archiveTests.get()) : Futures.done(),
                 candidates.objectIfFailed(
-                        candidates.shards(), dossier.test(Test.REPLICAS, () -> new ReplicaStep(candidates).inspect(covering, open.values()))),
+                        candidates.shards(),
+                        dossier.test(
+                                Test.REPLICAS, () -> new ReplicaStep(candidates).inspect(covering, open.values()))),
                 folders.find(),
                 nameTables()
                         .thenCompose(named -> candidates.objectIfFailed(
                                 candidates.shards(),
-                                dossier.test(Test.CLEARED_FILES, () -> new ClearedFileStep(candidates).inspect(covering))
- .thenCompose(done -> dossier.test(Test.LAST_COPIES, () -> lastCopies.inspect(owing, open)))
- .thenCompose(done -> dossier.test(Test.SHARED_COPIES, () -> sharedCopies.inspect(owing, untested))))));
+                                dossier.test(
+                                                Test.CLEARED_FILES,
+                                                () -> new ClearedFileStep(candidates).inspect(covering))
+                                        .thenCompose(done ->
+                                                dossier.test(Test.LAST_COPIES, () -> lastCopies.inspect(owing, open)))
+                                        .thenCompose(done -> dossier.test(
+                                                Test.SHARED_COPIES, () -> sharedCopies.inspect(owing, untested))))));
     }
 
     /** Runs the tests that are due, and finds the obligations that a release moves. Either may read whole archives. */
     CompletableFuture<?> prepare() {
-        return inspect().thenCompose(done -> candidates.objectIfFailed(
-                candidates.shards(), dossier.test(Test.MOVES, () -> moves(candidates.shards()))));
+        return inspect()
+                .thenCompose(done -> candidates.objectIfFailed(
+                        candidates.shards(), dossier.test(Test.MOVES, () -> moves(candidates.shards()))));
     }
 
     /** Repeats what has come due while the other tests ran, so that the listing need not be repeated for it. */
@@ -179,7 +186,8 @@ dossier = candidates.dossier;
     boolean isRecorded(Request.Claim claim, JobState now) {
         ShardState state = now.shard(claim.shard());
         String certificate = requireNonNull(state.statement());
-        return cleared.contains(claim.shard()) && now.custody().recorded(claim.shard(), kind(), certificate) != null
+        return cleared.contains(claim.shard())
+                && now.custody().recorded(claim.shard(), kind(), certificate) != null
                 && !needsWaiver(claim.shard(), now.custody())
                 && (!request.release()
                         || (state.receipt() != null
@@ -190,7 +198,7 @@ dossier = candidates.dossier;
     private CompletableFuture<Boolean> attempt(ListingSnapshot listing, Supplier<List<Request.Claim>> passing) {
         Fence fence = session.ledger.fence();
         cleared = Set.of();
-return (isOutdated() ? prepare() : inspect()).thenCompose(inspected -> {
+        return (isOutdated() ? prepare() : inspect()).thenCompose(inspected -> {
             if (isOutdated()) {
                 return repeat(listing, passing);
             }
@@ -214,7 +222,8 @@ return (isOutdated() ? prepare() : inspect()).thenCompose(inspected -> {
             List<Obligation> added = Lists.transform(grants, CustodyCommand.Grant::obligation);
             List<Integer> shards = Lists.transform(added, Obligation::shard);
             CompletableFuture<Map<String, Home>> moving = moves(shards);
-            CompletableFuture<Map<String, Home>> moved = candidates.objectIfFailed(shards, moving)
+            CompletableFuture<Map<String, Home>> moved = candidates
+                    .objectIfFailed(shards, moving)
                     .thenCompose(done -> TaskFailures.ignore(moving, Map.of()));
             CompletableFuture<List<String>> cautions = lists.inCopies(added);
             CompletableFuture<List<Heir>> remainders =
@@ -258,12 +267,14 @@ return (isOutdated() ? prepare() : inspect()).thenCompose(inspected -> {
                 .flatMap(risk -> risk.obligations().stream())
                 .map(Obligation::id)
                 .collect(Collectors.toSet()));
-        return session.state().custody().waivers()
+        return session.state()
+                .custody()
+                .waivers()
                 .namedFor(candidates.certificate(shard), Risk.Kind.LAST_COPY, Obligation::job)
                 .or(owed -> now.get().contains(owed.id()));
     }
 
-/** A gate ends only with its caller, so it goes on even when its precedence has run out. */
+    /** A gate ends only with its caller, so it goes on even when its precedence has run out. */
     private CompletableFuture<Boolean> repeat(ListingSnapshot listing, Supplier<List<Request.Claim>> passing) {
         ticket.overtaken();
         if (isOutdated() && ++outdated >= REPEATS_BEFORE_LULL) {

@@ -43,7 +43,7 @@ final class Dossier {
     <T> CompletableFuture<T> list(Supplier<CompletableFuture<T>> listing) {
         long began = ticks.getAsLong();
         return listing.get().thenApply(listed -> {
-ended.add(Clearance.Test.LISTING);
+            ended.add(Clearance.Test.LISTING);
             listings++;
             listedAt = ticks.getAsLong();
             listingTicks = listedAt - began;
@@ -57,8 +57,8 @@ ended.add(Clearance.Test.LISTING);
      * end, so a repeated listing stands until such steps have taken longer than it did itself.
      */
     <T> CompletableFuture<T> askingStores(CompletableFuture<T> step) {
-        return step.whenComplete((_, _) -> listingIsCurrent &= listings > 1
-                && ticks.getAsLong() - listedAt <= Math.max(listingTicks, Environment.TICKS_PER_SECOND));
+        return step.whenComplete((_, _) -> listingIsCurrent &=
+                listings > 1 && ticks.getAsLong() - listedAt <= Math.max(listingTicks, Environment.TICKS_PER_SECOND));
     }
 
     boolean listingIsCurrent() {
@@ -73,7 +73,8 @@ ended.add(Clearance.Test.LISTING);
     /** Notes that these obligations are safe from these shards, on one of the grounds. */
     void note(Collection<Obligation> obligations, Function<Clearance.Grounds, BitSet> ground, BitSet shards) {
         for (Obligation owed : obligations) {
-            ground.apply(grounds.computeIfAbsent(owed.id(), _ -> new Clearance.Grounds())).or(shards);
+            ground.apply(grounds.computeIfAbsent(owed.id(), _ -> new Clearance.Grounds()))
+                    .or(shards);
         }
     }
 

@@ -142,14 +142,14 @@ final class HomeMoves {
                 .map(Home::folder)
                 .distinct()
                 .filter(folder -> own.stream().noneMatch(home -> Locations.overlap(home, folder)));
-        var proofs = owing.provedApart(session, unknown, Stream.concat(without.stream(), left).toList(), _ -> true);
-return (unknown.isEmpty() ? proofs : candidates.dossier.askingStores(proofs))
-                .thenApply(proved -> {
-                    unknown.forEach(each -> staysAtHome.put(each.id(), without, proved.contains(each.id())));
-                    return copied.stream()
-                            .filter(each -> !requireNonNull(staysAtHome.get(each.id(), without)))
-                            .toList();
-                });
+        var proofs = owing.provedApart(
+                session, unknown, Stream.concat(without.stream(), left).toList(), _ -> true);
+        return (unknown.isEmpty() ? proofs : candidates.dossier.askingStores(proofs)).thenApply(proved -> {
+            unknown.forEach(each -> staysAtHome.put(each.id(), without, proved.contains(each.id())));
+            return copied.stream()
+                    .filter(each -> !requireNonNull(staysAtHome.get(each.id(), without)))
+                    .toList();
+        });
     }
 
     /** Looks for obligations in the job's archive, and completes with the homes of all that have been found there. */
@@ -161,8 +161,10 @@ return (unknown.isEmpty() ? proofs : candidates.dossier.askingStores(proofs))
                         each -> rule.newHome(each, archive),
                         LinkedHashMap::new,
                         Collectors.mapping(Owed::obligation, Collectors.toList())));
-        byHome.forEach((home, obligations) -> searches = searches.thenCompose(
-                done -> candidates.dossier.askingStores(owing.provedAt(session, home, obligations)).thenAccept(found::putAll)));
+        byHome.forEach((home, obligations) -> searches = searches.thenCompose(done -> candidates
+                .dossier
+                .askingStores(owing.provedAt(session, home, obligations))
+                .thenAccept(found::putAll)));
         return searches.thenApply(done -> found);
     }
 }

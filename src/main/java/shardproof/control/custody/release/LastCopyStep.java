@@ -1,8 +1,5 @@
 package shardproof.control.custody.release;
 
-import java.util.BitSet;
-import shardproof.rules.custody.Clearance.Grounds;
-import shardproof.rules.custody.Clearance;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -10,6 +7,7 @@ import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -27,6 +25,8 @@ import shardproof.control.tasks.Session;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.job.SourceTraits;
+import shardproof.rules.custody.Clearance;
+import shardproof.rules.custody.Clearance.Grounds;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.LastCopyRule;
 import shardproof.rules.custody.LastCopyRule.Owed;
@@ -82,7 +82,7 @@ final class LastCopyStep {
     /** Holds each candidate's source against these obligations. */
     CompletableFuture<?> inspect(Owing owing, Map<Obligation, List<Home>> obligations) {
         obligations.keySet().forEach(owed -> foundAtHome.remove(owed.id()));
-candidates.dossier.forget(obligations.keySet());
+        candidates.dossier.forget(obligations.keySet());
         Map<Job.Source, List<Integer>> byExport = candidates.shards().stream()
                 .collect(Collectors.groupingBy(candidates::export, LinkedHashMap::new, Collectors.toList()));
         List<Alike> alike = group(owing, obligations);
@@ -198,8 +198,10 @@ candidates.dossier.forget(obligations.keySet());
                 .toList();
 
         List<Integer> shards = Lists.transform(questions, Question::shard);
-        return candidates.dossier.askingStores(new ServedHomes(candidates, shards)
-                .provedApart(owing, asking, without, _ -> !candidates.request.certificateOnly()))
+        return candidates
+                .dossier
+                .askingStores(new ServedHomes(candidates, shards)
+                        .provedApart(owing, asking, without, _ -> !candidates.request.certificateOnly()))
                 .thenCompose(found -> {
                     Set<String> proved = found.lasting();
                     foundAtHome.addAll(proved);
@@ -213,8 +215,13 @@ candidates.dossier.forget(obligations.keySet());
                             .thenApply(moved -> new AtHomes(Sets.union(proved, moved.keySet()), found.fleeting()));
                 })
                 .thenAccept(found -> {
-                    candidates.dossier.note(asking.stream().filter(owed -> found.lasting().contains(owed.id())).toList(), Grounds::read, Clearance.setOf(shards));
-IdentityHashMap<Alike, List<Obligation>> unproved = new IdentityHashMap<>();
+                    candidates.dossier.note(
+                            asking.stream()
+                                    .filter(owed -> found.lasting().contains(owed.id()))
+                                    .toList(),
+                            Grounds::read,
+                            Clearance.setOf(shards));
+                    IdentityHashMap<Alike, List<Obligation>> unproved = new IdentityHashMap<>();
                     questions.forEach(question -> question.open()
                             .forEach(alike -> putAtRisk(
                                     owing,

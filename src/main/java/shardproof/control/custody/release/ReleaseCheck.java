@@ -1,6 +1,5 @@
 package shardproof.control.custody.release;
 
-import shardproof.rules.custody.Clearance.Test;
 import static shardproof.control.runtime.Procedures.await;
 
 import java.util.List;
@@ -34,6 +33,7 @@ import shardproof.manifest.Manifest;
 import shardproof.rules.Bindings;
 import shardproof.rules.ReleaseRule;
 import shardproof.rules.ShardState;
+import shardproof.rules.custody.Clearance.Test;
 import shardproof.store.Place;
 import shardproof.task.Result;
 
@@ -56,7 +56,7 @@ public final class ReleaseCheck {
 
     private final Candidates candidates;
     private final Dossier dossier;
-private final ManifestStep manifests;
+    private final ManifestStep manifests;
     private final StorageStep storage;
     private final DeletableStep deletable;
     private final DatabaseStep databases;
@@ -81,14 +81,16 @@ private final ManifestStep manifests;
         key = Statements.signingKey(session.ledger);
         candidates = new Candidates(session, request, caller);
         dossier = candidates.dossier;
-manifests = new ManifestStep(candidates);
+        manifests = new ManifestStep(candidates);
         storage = new StorageStep(candidates);
         deletable = new DeletableStep(candidates);
         databases = new DatabaseStep(candidates, patience, detector.surveys);
         custody = new CustodyStep(
                 candidates,
                 databases,
-                () -> CompletableFuture.allOf(dossier.test(Test.STORAGE, storage::inspect), dossier.test(Test.TWINS, new TwinStep(candidates)::inspect)));
+                () -> CompletableFuture.allOf(
+                        dossier.test(Test.STORAGE, storage::inspect),
+                        dossier.test(Test.TWINS, new TwinStep(candidates)::inspect)));
     }
 
     /** A check for a run, which no caller has to wait for. */
@@ -166,7 +168,7 @@ manifests = new ManifestStep(candidates);
         return await(custody.record(listing, this::grantable));
     }
 
-/** This can take hours, so it comes before all other facts. No server is read for a claim that has failed already. */
+    /** This can take hours, so it comes before all other facts. No server is read for a claim that has failed already. */
     private void compareDatabases() {
         JobState state = candidates.before;
         List<Request.Claim> claims = request.claims().stream()

@@ -92,13 +92,17 @@ final class ReplicaStep {
         if (pairs.isEmpty() && clearedPairs.isEmpty()) {
             return Futures.done();
         }
-        return candidates.dossier.askingStores(look.run( new ProbeTask.FindReplicas(List.copyOf(pairs), List.copyOf(clearedPairs), profiles),
+        return candidates
+                .dossier
+                .askingStores(look.run(
+                        new ProbeTask.FindReplicas(List.copyOf(pairs), List.copyOf(clearedPairs), profiles),
                         first -> first.danger() == null,
                         (first, second) -> new ProbeResult.Replicas(
                                 second.danger(),
                                 Stream.concat(first.silent().stream(), second.silent().stream())
                                         .distinct()
-                                        .toList()))) .thenAccept(found -> {
+                                        .toList())))
+                .thenAccept(found -> {
                     if (found.danger() != null) {
                         candidates.objectToAll(new Refusal(Code.ARCHIVE_EXPIRES, found.danger()));
                     }

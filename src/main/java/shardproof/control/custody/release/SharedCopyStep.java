@@ -88,23 +88,22 @@ final class SharedCopyStep {
         List<String> without = asked.stream().anyMatch(this::isNamedWithin) ? List.of() : List.of(archive);
         boolean permitsDeletion = !candidates.request.certificateOnly();
         CompletableFuture<AtHomes> proofs = owing.provedApart(session, asked, without, List.of(), _ -> permitsDeletion);
-return (asked.isEmpty() ? proofs : candidates.dossier.askingStores(proofs)).thenAccept(found -> {
-                    foundAtHome.addAll(found.lasting());
-                    for (int shard : candidates.shards()) {
-                        Predicate<Obligation> waived = session.state()
-                                .custody()
-                                .waivers()
-                                .namedFor(candidates.certificate(shard), Risk.Kind.SHARED_COPY, Obligation::job);
-                        object(
-                                shard,
-                                rivals(rule, shard, chosen)
-                                        .filter(owed ->
-                                                untested.contains(owed.id()) && !foundAtHome.contains(owed.id()))
-                                        .filter(waived.negate())
-                                        .toList(),
-                                found);
-                    }
-                });
+        return (asked.isEmpty() ? proofs : candidates.dossier.askingStores(proofs)).thenAccept(found -> {
+            foundAtHome.addAll(found.lasting());
+            for (int shard : candidates.shards()) {
+                Predicate<Obligation> waived = session.state()
+                        .custody()
+                        .waivers()
+                        .namedFor(candidates.certificate(shard), Risk.Kind.SHARED_COPY, Obligation::job);
+                object(
+                        shard,
+                        rivals(rule, shard, chosen)
+                                .filter(owed -> untested.contains(owed.id()) && !foundAtHome.contains(owed.id()))
+                                .filter(waived.negate())
+                                .toList(),
+                        found);
+            }
+        });
     }
 
     private void object(int shard, List<Obligation> unproved, AtHomes found) {

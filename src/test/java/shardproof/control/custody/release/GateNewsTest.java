@@ -139,7 +139,7 @@ class GateNewsTest extends OnErasures {
         assertThat(site.release(0, null).code()).isEqualTo(lost ? Code.NOT_VERIFIED : null);
     }
 
-private boolean holdsRunsBack() {
+    private boolean holdsRunsBack() {
         return site.call(new Request.Overview()).waits().stream().anyMatch(why -> why.startsWith("New runs wait"));
     }
 
