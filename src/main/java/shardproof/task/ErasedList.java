@@ -1,5 +1,6 @@
 package shardproof.task;
 
+import shardproof.job.ShardScheme;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.ImmutableSortedSet;
@@ -45,9 +46,11 @@ public record ErasedList(
 
     /** Equal for jobs that give each row the same shard. */
     public static String placingOf(Job job) {
-        return Json.sha256(List.of(
-                        job.shardColumn(), String.valueOf(job.mapSha256()), job.shardCount(), job.shardScheme()))
-                .substring(0, 32);
+        return placingOf(job.shardColumn(), job.mapSha256(), job.shardCount(), job.shardScheme());
+    }
+
+    public static String placingOf(String column, @Nullable String mapSha256, int shardCount, ShardScheme scheme) {
+        return Json.sha256(List.of(column, String.valueOf(mapSha256), shardCount, scheme)).substring(0, 32);
     }
 
     /** Whether a shard of this job can hold a listed row. */

@@ -1,5 +1,6 @@
 package shardproof.cli;
 
+import com.google.common.io.MoreFiles;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -159,6 +160,39 @@ class ExactListsTest extends OnCsvArchive {
 
         put("arc/a.csv", "1,Bob,paid");
         run("audit", job).expect(1);
+    }
+
+    @Test
+    void anAuditTellsIfAListHasTakenALaterTwinToo() throws IOException {
+        Path job = job("j", "ws:int name:string", "ws", "arc/", "unique: false");
+        put("arc/a.csv", "1,Ann 3,Bob");
+        verified(job, "1,Ann 3,Bob");
+        String id = erase(job, "ws 3", "--json").expect(0).json().path("id").asString();
+        put("arc/late.csv", "3,Bob");
+        release(job, "1,Ann 3,Bob 3,Bob").expect(0);
+        assertThat(run("audit", job, "--json").expect(3).out()).contains("unaccounted");
+
+        run("withdraw", "--id", id, "--reason", "again").expect(0);
+        erase(job, "ws 3").expect(0);
+        put("arc/a.csv", "1,Ann");
+        delete("arc/late.csv");
+        assertThat(openAfterAudit(job)).isZero();
+        assertThat(openAfterAudit(job)).isZero();
+    }
+
+    @Test
+    void anErasureReadsAgainWhatTheScratchHasLost() throws IOException {
+        Path other = job("other", YEARS, "ws, id", "elsewhere/", "");
+        put("elsewhere/a.csv", "7,1,2023,a");
+        release(other, "7,1,2023,a").expect(0);
+        Path job = job("j", YEARS, "ws, id", "arc/", "");
+        Files.writeString(job, Files.readString(job).replace("'arc/',", "'arc/', live: true,"));
+        put("arc/a.csv", "1,1,2023,a 3,1,2023,b");
+        release(job, "1,1,2023,a 3,1,2023,b").expect(0);
+        MoreFiles.deleteRecursively(root.resolve("state/work/scratch"));
+        run("verify", job).expect(0);
+
+        assertThat(erase(job, "ws 3", "--json").expect(0).json().path("rows").asInt()).isOne();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package shardproof.rules.custody;
 
+import shardproof.rules.Terms;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.FileReading;
@@ -57,6 +58,18 @@ public final class Scopes {
         ColumnType type = job.typeOf(own.column());
         return columns.stream().anyMatch(column -> column.name().equals(other.column()) && column.type() == type)
                 && (endsBefore(type, own, other) || endsBefore(type, other, own));
+    }
+
+    /** The same for the ranges of two records. */
+    static boolean haveDisjointRanges(Terms one, Terms other) {
+        Job.Range own = one.range();
+        Job.Range theirs = other.range();
+        return own != null
+                && theirs != null
+                && own.column().equals(theirs.column())
+                && one.columns().stream()
+                        .filter(column -> column.name().equals(own.column()) && other.columns().contains(column))
+                        .anyMatch(column -> endsBefore(column.type(), own, theirs) || endsBefore(column.type(), theirs, own));
     }
 
     private static boolean endsBefore(ColumnType type, Job.Range first, Job.Range second) {

@@ -1,5 +1,6 @@
 package shardproof.worker.custody;
 
+import shardproof.rules.custody.ListReach;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -143,7 +144,7 @@ final class ErasureRules implements AutoCloseable {
             Selector shape = section.shape();
             if (shape.appliesTo(layout)
                     && shape.findsIn(layout, section.key())
-                    && !liesBeside(shape)
+                    && !ListReach.isOfTableBeside(shape, layout.name(), Home.of(layout, null, null))
                     && (stored.use() != StoredSelector.Use.BORROWED || shape.isStoredFor(layout))) {
                 var form = new RowList.Form(
                         section.tenant(),
@@ -159,15 +160,6 @@ final class ErasureRules implements AutoCloseable {
                 ids.add(erasure);
             }
         }
-    }
-
-    /** Whether the job reads a part of another of the erasure's archives, which shares its top folder with the section's. */
-    private boolean liesBeside(Selector shape) {
-        Home own = Home.of(layout, null, null);
-        return !shape.named().contains(layout.name())
-                && shape.beside().values().stream()
-                        .flatMap(others -> others.values().stream())
-                        .anyMatch(path -> !path.isEmpty() && new Home(path, SideSettings.NONE, null, null).holds(own));
     }
 
     /** An archive that the erasure does not know by its folder has only the rows of the jobs from which it was migrated. */

@@ -1,5 +1,7 @@
 package shardproof.control.custody.audit;
 
+import shardproof.control.custody.erase.OverdrawnRecords;
+import shardproof.rules.custody.OverdrawnLists;
 import static java.util.Objects.requireNonNull;
 import static shardproof.control.runtime.Procedures.await;
 
@@ -52,6 +54,7 @@ final class Examination {
     private final Map<Integer, ReleaseRule.Expiring> expiring = new HashMap<>();
     private final Map<Integer, Refusal> aliases = new HashMap<>();
     private final Set<Integer> returned = new HashSet<>();
+ private final Set<Integer> overdrawn = new HashSet<>();
     private final SharedCopyRule sharedCopies;
     private List<DoubtfulAct> doubtful = List.of();
     private @Nullable String untold;
@@ -128,7 +131,7 @@ final class Examination {
                 .filter(act -> act.concerns(shard))
                 .map(DoubtfulAct::refusal)
                 .findFirst()
-                .orElseGet(() -> sharedCopies.ofMovedRows(shard));
+                .orElseGet(() -> overdrawn.contains(shard) ? OverdrawnLists.refusal(shard) : sharedCopies.ofMovedRows(shard));
     }
 
     Stream<String> warnings() {
@@ -165,6 +168,7 @@ final class Examination {
     }
 
     private void findDoubts() {
+ await(sides.failures().watch(OverdrawnRecords.among(sides.session(), custody(), found.keySet()))).forEach(owed -> overdrawn.add(owed.shard()));
         List<DoubtfulAct> acts = await(sides.failures().watch(FormerActs.doubtful(sides.session(), custody()))).stream()
                 .map(act -> act.of(owed -> found.containsKey(owed.shard())))
                 .toList();

@@ -61,7 +61,7 @@ final class Acceptance {
     private final Tallies tallies;
     private final MovedTenants moved;
     private final AcceptedRows accepted;
-    /** The ids of the obligations that a {@link DoubtfulAct} has reduced. Only whole shards settle that. */
+    /** The ids of the obligations that a {@link DoubtfulAct} has reduced, or a list by too many rows. Only whole shards settle that. */
     private final Set<String> doubted = new HashSet<>();
 
     private Acceptance(ScannedArchive scanned, Subtraction total, MovedTenants moved, List<DoubtfulAct> doubtful) {
@@ -83,7 +83,15 @@ final class Acceptance {
                         () -> new MovedTenants(session.job, scanned.open().custody(), evidence))
                 .thenCombine(
                         EarlierActs.doubtful(session, scanned.open().custody()),
-                        (moved, doubtful) -> new Acceptance(scanned, total, moved, doubtful));
+                        (moved, doubtful) -> new Acceptance(scanned, total, moved, doubtful))
+                .thenCombine(
+                        OverdrawnRecords.among(session, scanned.open().custody(), scanned.open().custody().shards()),
+                        Acceptance::doubting);
+    }
+
+    private Acceptance doubting(List<Obligation> overdrawn) {
+        overdrawn.forEach(owed -> doubted.add(owed.id()));
+        return this;
     }
 
     CompletableFuture<Void> ofShards(List<Integer> shards) {

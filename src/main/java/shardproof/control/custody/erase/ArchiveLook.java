@@ -1,5 +1,6 @@
 package shardproof.control.custody.erase;
 
+import java.util.Set;
 import static shardproof.control.runtime.Procedures.await;
 
 import java.util.List;
@@ -25,7 +26,15 @@ record ArchiveLook(Session session, ChangeDetector detector, Housekeeping housek
     /** Reads only the files that have changed. Results that it does not use are kept only for others than the {@code owners}. */
     ScannedArchive scan(ListingSnapshot listing, List<Integer> owners) {
         await(housekeeping.plan(listing, owners));
-        await(ArchiveFolder.require(session, listing));
+        try {
+            await(ArchiveFolder.require(session, listing));
+        } catch (TaskFailedException failure) {
+            // The next attempt would otherwise use the same results again.
+            if (failure.trouble() instanceof Result.Lost lost) {
+                await(session.forgetObjects(Set.copyOf(lost.names())));
+            }
+            throw failure;
+        }
         return await(ScannedArchive.of(session, listing));
     }
 
