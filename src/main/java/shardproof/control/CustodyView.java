@@ -282,7 +282,7 @@ final class CustodyView {
         return job.audits().reversed().stream()
                 .filter(audits::readOwnArchive)
                 .flatMap(report -> ShardViews.erasures(report, custody).stream())
-                .filter(open -> open.id().equals(id))
+                .filter(open -> open.id().equals(id) && open.auditedAt() != null)
                 .findFirst()
                 .orElseGet(() -> new JobStatus.OpenErasure(id, null, ShardViews.reasonOf(id, custody), null));
     }

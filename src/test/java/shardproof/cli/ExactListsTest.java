@@ -181,6 +181,21 @@ class ExactListsTest extends OnCsvArchive {
     }
 
     @Test
+    void anAuditThatReadsNothingCallsNoListLost() throws IOException {
+        Path job = job("j", YEARS, "ws, id", "arc/", "");
+        put("arc/a.csv", "1,1,2023,a 3,1,2023,b");
+        release(job, "1,1,2023,a 3,1,2023,b").expect(0);
+        erase(job, "ws 3").expect(0);
+        Files.move(root.resolve("arc"), root.resolve("unmounted"));
+        assertThat(run("audit", job).expect(3).out() + run("status", job).out()).doesNotContain("retire");
+
+        Files.move(root.resolve("unmounted"), root.resolve("arc"));
+        MoreFiles.deleteRecursively(root.resolve("state/work"));
+        assertThat(run("audit", job).out()).contains("retire");
+        assertThat(run("status", job).out()).contains("retire");
+    }
+
+    @Test
     void anErasureReadsAgainWhatTheScratchHasLost() throws IOException {
         Path other = job("other", YEARS, "ws, id", "elsewhere/", "");
         put("elsewhere/a.csv", "7,1,2023,a");

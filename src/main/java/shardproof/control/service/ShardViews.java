@@ -98,7 +98,7 @@ public final class ShardViews {
     public static List<JobStatus.OpenErasure> erasures(AuditReport report, Custody custody) {
         return report.erasures().stream()
                 .map(open -> new JobStatus.OpenErasure(
-                        open.id(), open.rowsLeft(), reasonOf(open.id(), custody), report.at()))
+                        open.id(), open.rowsLeft(), reasonOf(open.id(), custody), open.wasSought() ? report.at() : null))
                 .toList();
     }
 

@@ -26,10 +26,11 @@ import shardproof.task.SelectedSums;
  * What an audit learns beyond its findings.
  *
  * @param rowsLeft by open erasure, how many rows it has yet to take. One whose selector is lost is absent.
+ * @param lost the ids of those whose lists or selectors are lost
  * @param damage by shard, the name in the evidence of its list of damaged tenants
  */
-public record TenantAudit(Map<String, Long> rowsLeft, Map<Integer, String> damage) {
-    public static final TenantAudit NONE = new TenantAudit(Map.of(), Map.of());
+public record TenantAudit(Map<String, Long> rowsLeft, Set<String> lost, Map<Integer, String> damage) {
+    public static final TenantAudit NONE = new TenantAudit(Map.of(), Set.of(), Map.of());
 
     /** Gives each whole shard its tally, if the archive is the job's own, and holds each other one against those it has. */
     public static CompletableFuture<TenantAudit> of(ScannedArchive scanned, List<OwedRows> shards) {
@@ -90,8 +91,7 @@ public record TenantAudit(Map<String, Long> rowsLeft, Map<Integer, String> damag
                                 .map(Erasure::id)
                                 .filter(id -> !pending.lost().contains(id))
                                 .collect(Collectors.toMap(
-                                        id -> id, id -> pending.left().getOrDefault(id, 0L))),
-                        damage));
+                                        id -> id, id -> pending.left().getOrDefault(id, 0L))), pending.lost(), damage));
     }
 
     /** The record that will have all of the shard's rows when the open erasures have been carried out. */
