@@ -1,6 +1,5 @@
 package shardproof.task;
 
-import shardproof.job.ShardScheme;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.ImmutableSortedSet;
@@ -14,6 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
 import shardproof.job.Job;
+import shardproof.job.ShardScheme;
 
 /**
  * What the ledger knows of the rows that an erasure has read. Their entries lie in the evidence.
@@ -50,7 +50,8 @@ public record ErasedList(
     }
 
     public static String placingOf(String column, @Nullable String mapSha256, int shardCount, ShardScheme scheme) {
-        return Json.sha256(List.of(column, String.valueOf(mapSha256), shardCount, scheme)).substring(0, 32);
+        return Json.sha256(List.of(column, String.valueOf(mapSha256), shardCount, scheme))
+                .substring(0, 32);
     }
 
     /** Whether a shard of this job can hold a listed row. */

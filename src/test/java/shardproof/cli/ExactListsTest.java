@@ -1,9 +1,9 @@
 package shardproof.cli;
 
-import com.google.common.io.MoreFiles;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -207,7 +207,8 @@ class ExactListsTest extends OnCsvArchive {
         MoreFiles.deleteRecursively(root.resolve("state/work/scratch"));
         run("verify", job).expect(0);
 
-        assertThat(erase(job, "ws 3", "--json").expect(0).json().path("rows").asInt()).isOne();
+        assertThat(erase(job, "ws 3", "--json").expect(0).json().path("rows").asInt())
+                .isOne();
     }
 
     @Test

@@ -98,7 +98,10 @@ public final class ShardViews {
     public static List<JobStatus.OpenErasure> erasures(AuditReport report, Custody custody) {
         return report.erasures().stream()
                 .map(open -> new JobStatus.OpenErasure(
-                        open.id(), open.rowsLeft(), reasonOf(open.id(), custody), open.wasSought() ? report.at() : null))
+                        open.id(),
+                        open.rowsLeft(),
+                        reasonOf(open.id(), custody),
+                        open.wasSought() ? report.at() : null))
                 .toList();
     }
 

@@ -110,7 +110,10 @@ public record AuditReport(
     }
 
     /** An open erasure, with the rows that it has yet to take, if those are known. {@code listLost} is absent before format 13. */
-    public record Open(String id, @Nullable Long rowsLeft, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean listLost) {
+    public record Open(
+            String id,
+            @Nullable Long rowsLeft,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean listLost) {
         /** Whether the audit has got as far as looking for its rows. */
         public boolean wasSought() {
             return rowsLeft != null || listLost;

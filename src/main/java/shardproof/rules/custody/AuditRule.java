@@ -141,7 +141,7 @@ public final class AuditRule {
                 new Refusal(
                         Objects.requireNonNull(finding.code()),
                         "these files " + (rows.erased() == OwedRows.Erased.BACK ? "hold" : "may hold")
-                                + " rows from before an erase, as an earlier backup does. That needs no act, but keep these files if any row was lost. Only if the archive has moved here for good from "
+                                + " rows from before an erase, as an earlier backup does, which needs no act, but keep these files if any row was lost. Only if the archive has moved here for good from "
                                 + home + ", verify with this job file and audit again"));
     }
 
@@ -193,10 +193,10 @@ public final class AuditRule {
     public static Refusal asBeforeAnErase(int shard) {
         return new Refusal(
                 Code.RELEASED_ROWS_DIFFER,
-                "rows that an erase has given up are back in the archive. Keep every row, since one that had been lost has no other copy,"
+                "rows that an erase has given up are back in the archive; keep every row, since one that had been lost has no other copy,"
                         + " and another obligation may owe any by now. Put back any row that has come since, and run "
                         + ActAdvice.accept(List.of(shard))
-                        + ". All of them are then owed, unless you announce an erasure that selects some");
+                        + "; all of them are then owed, unless you announce an erasure that selects some");
     }
 
     /** Null unless the ledger may have lost an obligation of the shard, or never had its digest. */

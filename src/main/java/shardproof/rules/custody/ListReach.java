@@ -12,6 +12,7 @@ public final class ListReach {
         return !section.named().contains(job)
                 && section.beside().values().stream()
                         .flatMap(others -> others.values().stream())
-                        .anyMatch(path -> !path.isEmpty() && new Home(path, SideSettings.NONE, null, null).holds(archive));
+                        .anyMatch(path ->
+                                !path.isEmpty() && new Home(path, SideSettings.NONE, null, null).holds(archive));
     }
 }

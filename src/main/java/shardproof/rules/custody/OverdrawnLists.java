@@ -51,8 +51,8 @@ public record OverdrawnLists(List<Custody> custodies, Map<String, ListIndex> ind
         return new Refusal(
                 Code.UNACCOUNTED,
                 "an erasure has freed more rows than it listed, so the loss of a later row with a listed key could pass unnoticed."
-                        + " If it is open, withdraw it, put back the rows that were removed, and announce it again."
-                        + " Otherwise put back each such row that was to stay, and run "
+                        + " If it is open, withdraw it, put back the rows that were removed, and announce it again;"
+                        + " otherwise put back each such row that was to stay, and run "
                         + ActAdvice.accept(List.of(shard)));
     }
 
@@ -82,8 +82,12 @@ public record OverdrawnLists(List<Custody> custodies, Map<String, ListIndex> ind
                 .filter(record -> !Remainder.of(record).erasures().isEmpty())
                 .anyMatch(record -> custody.heirsOf(record).stream()
                         .anyMatch(heir -> heir.remainder() != null
-                                && Remainder.of(heir).erasures().equals(Remainder.of(record).erasures())
-                                && !Remainder.of(heir).parts().equals(Remainder.of(record).parts())));
+                                && Remainder.of(heir)
+                                        .erasures()
+                                        .equals(Remainder.of(record).erasures())
+                                && !Remainder.of(heir)
+                                        .parts()
+                                        .equals(Remainder.of(record).parts())));
     }
 
     /** Obligations of disjoint ranges share no row. One that an erasure has reduced at once is not to blame for a later one. */
@@ -110,7 +114,10 @@ public record OverdrawnLists(List<Custody> custodies, Map<String, ListIndex> ind
         return Scopes.haveDisjointRanges(one.terms(), other.terms())
                 && Objects.equals(one.terms().placing(), other.terms().placing())
                 && one.home().path().equals(other.home().path())
-                && one.home().settings().ofReading().equals(other.home().settings().ofReading())
+                && one.home()
+                        .settings()
+                        .ofReading()
+                        .equals(other.home().settings().ofReading())
                 && Overlap.of(one.home(), other.home()) == Overlap.SAME;
     }
 
@@ -127,10 +134,13 @@ public record OverdrawnLists(List<Custody> custodies, Map<String, ListIndex> ind
                 .distinct()
                 .toList();
         boolean repeat = group.stream().anyMatch(each -> each.from().terms().keysRepeat());
-        // Equal files give equal pieces, of which an index keeps one. Only a list that is not folded still has their sum.
+        // Equal files give equal pieces, of which an index keeps one. Only a list that is not folded still has their
+        // sum.
         if (lists.isEmpty()
                 || !lists.stream().allMatch(list -> indexes.keySet().containsAll(list.indexes()))
-                || (repeat && group.stream().anyMatch(each -> each.custody().closedLists().revision() > 0))) {
+                || (repeat
+                        && group.stream()
+                                .anyMatch(each -> each.custody().closedLists().revision() > 0))) {
             return false;
         }
         long listed = 0;
@@ -143,13 +153,15 @@ public record OverdrawnLists(List<Custody> custodies, Map<String, ListIndex> ind
     /** At most so many rows of the obligation's shard and archive has the list named for deletion. */
     private long deletedBy(ErasedList list, Obligation owed, boolean repeat) {
         Placing placing = requireNonNull(owed.terms().placing());
-        String own = ErasedList.placingOf(placing.column(), placing.mapSha256(), placing.shardCount(), placing.scheme());
+        String own =
+                ErasedList.placingOf(placing.column(), placing.mapSha256(), placing.shardCount(), placing.scheme());
         List<ListIndex.Section> deletions = list.indexes().stream()
                 .flatMap(name -> requireNonNull(indexes.get(name)).sections().stream())
                 .filter(section -> section.shape().selection().set().isEmpty())
                 .filter(section -> !ListReach.isOfTableBeside(section.shape(), owed.job(), owed.home()))
                 .toList();
-        boolean byShard = deletions.stream().allMatch(section -> section.placing().equals(own));
+        boolean byShard =
+                deletions.stream().allMatch(section -> section.placing().equals(own));
         Set<ListIndex.Piece> pieces =
                 deletions.stream().flatMap(section -> section.pieces().stream()).collect(Collectors.toSet());
         long inPieces = pieces.stream()

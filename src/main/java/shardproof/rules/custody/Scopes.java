@@ -1,6 +1,5 @@
 package shardproof.rules.custody;
 
-import shardproof.rules.Terms;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.FileReading;
@@ -12,6 +11,7 @@ import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.row.Values;
 import shardproof.rules.Placing;
+import shardproof.rules.Terms;
 
 /** Tells whether an obligation's rows could be among those that a job gives to one of its shards. */
 public final class Scopes {
@@ -68,8 +68,10 @@ public final class Scopes {
                 && theirs != null
                 && own.column().equals(theirs.column())
                 && one.columns().stream()
-                        .filter(column -> column.name().equals(own.column()) && other.columns().contains(column))
-                        .anyMatch(column -> endsBefore(column.type(), own, theirs) || endsBefore(column.type(), theirs, own));
+                        .filter(column -> column.name().equals(own.column())
+                                && other.columns().contains(column))
+                        .anyMatch(column ->
+                                endsBefore(column.type(), own, theirs) || endsBefore(column.type(), theirs, own));
     }
 
     private static boolean endsBefore(ColumnType type, Job.Range first, Job.Range second) {

@@ -108,9 +108,9 @@ public record TopUpRule(Custody custody, Terms terms, String hashKey) {
         return new Refusal(
                 Code.RELEASED_ROWS_DIFFER,
                 "the top-up has rows that an erase has given up, and the archive has them again."
-                        + " Keep them, since they may be lost rows that have no other copy. Run "
+                        + " Keep them, since they may be lost rows that have no other copy, and run "
                         + ActAdvice.accept(List.of(shard))
-                        + " and verify. They are then owed, unless you announce an erasure that selects them");
+                        + " and verify; they are then owed, unless you announce an erasure that selects them");
     }
 
     /** Whether an act has made the record from rows that no verdict may have compared. */

@@ -54,7 +54,7 @@ public record UnlistedRows(Custody custody) {
     }
 
     private static String advice(List<String> ids) {
-        return "Keep any that were lost, since a source may have their last copy, but see to it that no export has one that was erased on purpose. Then run "
+        return "Keep any that were lost, since a source may have their last copy, but see to it that no export has one that was erased on purpose; then run "
                 + ActAdvice.retire(String.join(" ", ids))
                 + ", which ends no obligation, but frees every shard of the job that an earlier act has stopped too";
     }

@@ -1,6 +1,5 @@
 package shardproof.worker.custody;
 
-import shardproof.rules.custody.ListReach;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -22,9 +21,9 @@ import shardproof.common.Sha256;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.job.Selector;
-import shardproof.job.SideSettings;
 import shardproof.reconcile.LeftOutRows;
 import shardproof.rules.custody.Home;
+import shardproof.rules.custody.ListReach;
 import shardproof.scan.Eraser;
 import shardproof.scan.Extent;
 import shardproof.scan.RowList;

@@ -197,7 +197,10 @@ public final class AuditStage {
                 .toList();
         TenantAudit tenants = last == null ? TenantAudit.NONE : last.tenants();
         List<AuditReport.Open> erasures = session.ledger.openErasures(runner).all().stream()
-                .map(open -> new AuditReport.Open(open.id(), tenants.rowsLeft().get(open.id()), tenants.lost().contains(open.id())))
+                .map(open -> new AuditReport.Open(
+                        open.id(),
+                        tenants.rowsLeft().get(open.id()),
+                        tenants.lost().contains(open.id())))
                 .toList();
         return new AuditReport(
                         audit.id(),

@@ -1,7 +1,5 @@
 package shardproof.control.custody.audit;
 
-import shardproof.control.custody.erase.OverdrawnRecords;
-import shardproof.rules.custody.OverdrawnLists;
 import static java.util.Objects.requireNonNull;
 import static shardproof.control.runtime.Procedures.await;
 
@@ -21,6 +19,7 @@ import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
+import shardproof.control.custody.erase.OverdrawnRecords;
 import shardproof.control.custody.erase.TenantAudit;
 import shardproof.control.custody.proof.ArchiveProofs;
 import shardproof.control.custody.proof.ExpiryDates;
@@ -41,6 +40,7 @@ import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.DoubtfulAct;
 import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.OpenErasures;
+import shardproof.rules.custody.OverdrawnLists;
 import shardproof.rules.custody.OwedRows;
 import shardproof.rules.custody.Proofs;
 import shardproof.rules.custody.SharedCopyRule;
@@ -54,7 +54,7 @@ final class Examination {
     private final Map<Integer, ReleaseRule.Expiring> expiring = new HashMap<>();
     private final Map<Integer, Refusal> aliases = new HashMap<>();
     private final Set<Integer> returned = new HashSet<>();
- private final Set<Integer> overdrawn = new HashSet<>();
+    private final Set<Integer> overdrawn = new HashSet<>();
     private final SharedCopyRule sharedCopies;
     private List<DoubtfulAct> doubtful = List.of();
     private @Nullable String untold;
@@ -131,7 +131,8 @@ final class Examination {
                 .filter(act -> act.concerns(shard))
                 .map(DoubtfulAct::refusal)
                 .findFirst()
-                .orElseGet(() -> overdrawn.contains(shard) ? OverdrawnLists.refusal(shard) : sharedCopies.ofMovedRows(shard));
+                .orElseGet(() ->
+                        overdrawn.contains(shard) ? OverdrawnLists.refusal(shard) : sharedCopies.ofMovedRows(shard));
     }
 
     Stream<String> warnings() {
@@ -168,7 +169,8 @@ final class Examination {
     }
 
     private void findDoubts() {
- await(sides.failures().watch(OverdrawnRecords.among(sides.session(), custody(), found.keySet()))).forEach(owed -> overdrawn.add(owed.shard()));
+        await(sides.failures().watch(OverdrawnRecords.among(sides.session(), custody(), found.keySet())))
+                .forEach(owed -> overdrawn.add(owed.shard()));
         List<DoubtfulAct> acts = await(sides.failures().watch(FormerActs.doubtful(sides.session(), custody()))).stream()
                 .map(act -> act.of(owed -> found.containsKey(owed.shard())))
                 .toList();

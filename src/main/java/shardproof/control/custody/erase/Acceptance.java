@@ -85,7 +85,10 @@ final class Acceptance {
                         EarlierActs.doubtful(session, scanned.open().custody()),
                         (moved, doubtful) -> new Acceptance(scanned, total, moved, doubtful))
                 .thenCombine(
-                        OverdrawnRecords.among(session, scanned.open().custody(), scanned.open().custody().shards()),
+                        OverdrawnRecords.among(
+                                session,
+                                scanned.open().custody(),
+                                scanned.open().custody().shards()),
                         Acceptance::doubting);
     }
 

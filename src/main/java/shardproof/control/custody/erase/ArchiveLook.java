@@ -1,9 +1,9 @@
 package shardproof.control.custody.erase;
 
-import java.util.Set;
 import static shardproof.control.runtime.Procedures.await;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import shardproof.common.Code;

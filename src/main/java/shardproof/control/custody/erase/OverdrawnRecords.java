@@ -1,6 +1,5 @@
 package shardproof.control.custody.erase;
 
-import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Collection;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import shardproof.common.Sha256;
 import shardproof.control.tasks.Session;
 import shardproof.rules.custody.Custody;
@@ -20,7 +20,8 @@ public final class OverdrawnRecords {
     private OverdrawnRecords() {}
 
     /** The open obligations of these shards that may owe too few rows. */
-    public static CompletableFuture<List<Obligation>> among(Session session, Custody custody, Collection<Integer> shards) {
+    public static CompletableFuture<List<Obligation>> among(
+            Session session, Custody custody, Collection<Integer> shards) {
         if (!OverdrawnLists.mayConcern(custody)) {
             return completedFuture(List.of());
         }
@@ -35,7 +36,10 @@ public final class OverdrawnRecords {
         return session.offLoop(() -> {
             Map<String, ListIndex> indexes = new HashMap<>();
             for (String name : names) {
-                session.environment.evidence().find(name).ifPresent(stored -> indexes.put(name, ListIndex.parse(stored)));
+                session.environment
+                        .evidence()
+                        .find(name)
+                        .ifPresent(stored -> indexes.put(name, ListIndex.parse(stored)));
             }
             var lists = new OverdrawnLists(all, indexes);
             return shards.stream()

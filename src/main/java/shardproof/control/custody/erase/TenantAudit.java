@@ -91,7 +91,9 @@ public record TenantAudit(Map<String, Long> rowsLeft, Set<String> lost, Map<Inte
                                 .map(Erasure::id)
                                 .filter(id -> !pending.lost().contains(id))
                                 .collect(Collectors.toMap(
-                                        id -> id, id -> pending.left().getOrDefault(id, 0L))), pending.lost(), damage));
+                                        id -> id, id -> pending.left().getOrDefault(id, 0L))),
+                        pending.lost(),
+                        damage));
     }
 
     /** The record that will have all of the shard's rows when the open erasures have been carried out. */

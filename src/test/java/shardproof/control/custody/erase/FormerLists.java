@@ -63,7 +63,8 @@ record FormerLists(MemorySite site) {
     }
 
     void put(String file, Row... rows) {
-        site.store.objects.put(INPUT + file + ".parquet", Row.file(List.of(rows)).bytes());
+        site.store.objects.put(
+                INPUT + file + ".parquet", Row.file(List.of(rows)).bytes());
     }
 
     JobStatus audit(String name) {
@@ -98,7 +99,11 @@ record FormerLists(MemorySite site) {
     private void release(String name, Row... rows) {
         Job job = job(name);
         put(name + "/export", rows);
-        ended(job, site.service.call(new Request.Verify(job, null, List.of(0), false, false)).run());
+        ended(
+                job,
+                site.service
+                        .call(new Request.Verify(job, null, List.of(0), false, false))
+                        .run());
         site.service.call(new Request.Check(job, List.of(new Request.Claim(0, null, null)), true));
         site.delete(name + "/");
     }

@@ -10,7 +10,8 @@ import shardproof.api.Request;
 
 /** The operator who lets a shard take new rows again, after an act has given rows up that no list has. */
 public final class UnlistedAdvice {
-    private static final Pattern ADVICE = Pattern.compile("erased on purpose\\. Then run retire --id ([0-9a-f ]+) --reason");
+    private static final Pattern ADVICE =
+            Pattern.compile("erased on purpose; then run retire --id ([0-9a-f ]+) --reason");
 
     private UnlistedAdvice() {}
 
