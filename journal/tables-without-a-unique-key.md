@@ -131,6 +131,20 @@ It is a weak net. With the restore's fix taken out, one sequence of 20 failed, a
 A later trial ran the real program on MinIO, with a plain archive and with a Delta table: a missing twin, a release, late twins under two job names, a top-up, an export that was written again before
 its deletion, a compaction, and the loss of one of six equal rows. Each answer was right. The plain archive needed `assume: [separate-copy]`, since its late file had the very bytes of the export.
 
+## Counting each row once
+
+Testers of 0.9.0 found three more ways past the rule: [a verdict as its own base](bugs/top-up-passes-doubled-late-rows.md), [a tenant in another shard](bugs/moved-tenant-twin-needs-no-copy.md), and [a table that only a request names](bugs/second-job-licenses-twins-in-table.md).
+The plan was that each base should record its source files. That needed no new field, since obligations have theirs, but it was not enough: an export that is written again has other files. So a base must have passed a gate.
+
+We first guessed that a doubled file could also hide a missing row. It cannot, since the wrong base only ever had more rows than were owed.
+
+Two further cures were designed, and not built.
+
+| Weakness | Cure | Why it waits |
+|---|---|---|
+| A writer could forge a slice's sums. | Hash a secret of the job into each row's checksum. | The checksum is also the slice's version. With a secret, two jobs on one table would never have the same files, and the slices that 0.9.0 licensed would all count as late. A second checksum would protect only the script. Sums without a secret would need thousands of bits, and so many times the server's work. |
+| Twins lie in a former archive's folder. | Ask for a waiver unless a migration's source files are those of the last proof there. | Each sound migration after a compaction would need it, and one audit of that folder would take the twins for the archive, and so end the demand. |
+
 ## What remains
 
 - Once a released row is deleted from a table, the other rows of its slice count as late. A slice's checksum cannot say which rows are old, and a record of each row would grow with the table.

@@ -15,6 +15,7 @@ a precaution. This entry names that sound twin for each risk in [the manual](../
 | Equal bytes are written between a guarded deletion's listing and its request, without versioning. | In one world the object was written again, and in the other it was not. The ETag, which is the only condition that Amazon's ordinary buckets take, is the same, and both buckets end empty. See [the options](deleting-the-very-files.md#a-write-between-the-listing-and-the-deletion). |
 | Under `unique: false`, late rows equal those of a job that the ledger does not know. | In one world the archive's row is the copy of a row that another ledger released, and in the other it is the copy of this source's row. The files and this ledger are the same in both. |
 | Under `unique: false`, late rows are exported into the folder from which an archive was moved by hand. | In one world that folder has twins, and in the other it has the old archive after a compaction, which a migration is now to release. Both have new files with the owed rows. Once a release has vacated the folder, new files in it do count as late. |
+| A saved SQL script runs after a loss in the archive. | The script asks only its database, which answers alike in both worlds. A deadline in the script would narrow the gap and not close it, and would stop whoever finishes with the saved script after losing the work store. Calling shardproof from psql would need its program and credentials on the database's host. |
 | An old bundle is audited. | It has the bytes that it had while it was the latest, and its audit by design asks no ledger. |
 | Old control nodes run on through a recovery that uses another work store. | They share nothing with the recovered cluster, so nothing that they can read has changed. See [the lease](epoch-lease.md). |
 | A ledger is rolled back with its witness or work store, and with the client's [checkpoints](client-checkpoints.md). | Everything that the lost commands wrote is gone, so it is the ledger on which they never ran. See [old disks](old-disks.md). |
@@ -70,6 +71,7 @@ For three rows, the fact lies outside everything that the command is given. We b
 | Case | Why it looks sound |
 |---|---|
 | A row without a list comes back in a top-up. | In one world the row is one that was given up, and in the other it is new. Only a sum of its hash with others is left, which says nothing of one row. See [the two worlds](rows-without-a-list.md). |
+| Under `unique: false`, released rows are exported and archived again. | In one world the table has the released rows still, and in the other their twins. Both give new files with equal rows on each side. Even twins of a whole export are ordinary if that is small. Only the table tells, by the transactions that wrote its rows, and a release that names it refuses. |
 | A file server hides just the rows of an open erasure. | It answers like an archive from which they were deleted. The erasure closes, and audits fail once the rows show again. |
 | The store hides an archive file from every listing. | Only a request for its exact name would show it, and nothing gives that name. |
 | A file's bytes change under the same version. | Its listing equals that of an unchanged file. Only reading it again shows the change, which is what an audit does. See [skipping files](skipping-files.md). |

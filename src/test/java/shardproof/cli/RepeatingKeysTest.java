@@ -1,5 +1,6 @@
 package shardproof.cli;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.certificate.Envelope;
+import shardproof.common.KnownBug;
 import shardproof.oracle.DuckDb;
 import tools.jackson.databind.JsonNode;
 
@@ -347,6 +349,43 @@ class RepeatingKeysTest {
         site.run("audit", site.job()).expect(0);
         assertThat(site.run("status", site.job(), "--json").json().path("erasures"))
                 .isEmpty();
+    }
+
+    @Test
+    @KnownBug("an erasure that selects a late row's key leaves no base, if a compaction has merged that row")
+    void aLateTwinOutlastsTheErasureOfAnotherRowOfItsKey() throws Exception {
+        archive("first", "ab");
+        export("rows", "ab");
+        release();
+        archive("first", "aab");
+        export("rows", "a");
+        checkState(site.outcome().equals("VERIFIED"));
+        Path match = Files.writeString(root.resolve("match.csv"), "id,body\n1,b\n");
+        checkState(site.run("erase", site.job(), "--match", match, "--reason", "asked")
+                        .exitCode()
+                == 0);
+        archive("first", "aa");
+        checkState(site.run("audit", site.job()).exitCode() == 0);
+
+        assertThat(site.outcome()).isEqualTo("VERIFIED");
+    }
+
+    @Test
+    @KnownBug("a key that only locates rows may hold no NULL")
+    void aTableWithANullInEveryColumnIsCompared() throws Exception {
+        for (String side : List.of("src", "arc")) {
+            site.write(side + "/a.parquet", "FROM (VALUES (1, NULL), (NULL, 'a')) AS t(id, body)");
+        }
+        Files.writeString(site.job(), """
+                name: j
+                columns: {id: int, body: string}
+                key: [id]
+                unique: false
+                source: {path: src/, rows: 2}
+                archive: {path: arc/}
+                """);
+
+        assertThat(site.outcome()).isEqualTo("VERIFIED");
     }
 
     /** Leaves one file of a new name, with the rows "aab" and these others. */

@@ -1,5 +1,6 @@
 package shardproof.input.database;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.cli.Result;
+import shardproof.common.KnownBug;
 import shardproof.input.Inputs;
 
 /** A table without a primary key, whose 600 rows are 300 pairs under three keys. A rate of 400 gives the last key a slice of its own. */
@@ -126,6 +128,21 @@ class RepeatingKeysTablesTest extends OnNotes {
         assertThat(run("verify", jobFile).exitCode()).isNotZero();
 
         Files.delete(retry);
+        verifyAndRelease("delete").expect(0);
+    }
+
+    @Test
+    @KnownBug("an erasure in a released table makes the rest of its slice late")
+    void theRestIsReleasedAfterATenantIsErasedBeforeTheScript() throws Exception {
+        describe("");
+        checkState(verifyAndRelease("delete").exitCode() == 0);
+        checkState(run("erase", jobFile, "--before", "tenant=1", "--reason", "asked")
+                        .exitCode()
+                == 0);
+        admin.execute("DELETE FROM views WHERE tenant = 0");
+        Inputs.writeParquet(root.resolve("history/first.parquet"), ALL + " WHERE n % 3 > 0", "");
+        checkState(run("audit", jobFile).exitCode() == 0);
+
         verifyAndRelease("delete").expect(0);
     }
 
