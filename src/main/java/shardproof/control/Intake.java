@@ -3,6 +3,8 @@ package shardproof.control;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.Base64;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -13,6 +15,7 @@ import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
 import shardproof.common.BadInputException;
+import shardproof.common.Refusal;
 import shardproof.common.Sha256;
 import shardproof.control.custody.proof.MapEdits;
 import shardproof.control.custody.release.ArchiveMove;
@@ -31,6 +34,10 @@ import shardproof.ledger.Ledger;
 import shardproof.ledger.Outcome;
 import shardproof.ledger.Run;
 import shardproof.log.Log;
+import shardproof.rules.PlaceRule;
+import shardproof.rules.StoreRule;
+import shardproof.rules.custody.NamesakeRule;
+import shardproof.rules.custody.Obligation;
 import shardproof.scan.RowScanner;
 import shardproof.store.Place;
 import shardproof.task.JobContext;
@@ -64,6 +71,9 @@ record Intake(
         if (kept != null && kept.temporary()) {
             throw new BadInputException("the name " + job.name() + " is in use by an audit");
         }
+        if (kept == null) {
+            requireNoNamesake(job, request.places());
+        }
         String refusal = new HeapBudget(ledger).refusal(job, pendingBytes.get());
         if (refusal != null) {
             throw new BadInputException(refusal);
@@ -85,6 +95,19 @@ record Intake(
                                             new JobContext(environment.randomId(), job, hashKey), run, moves),
                                     name);
                         }));
+    }
+
+    /** The gate refuses it too, but only after all has been read. */
+    private void requireNoNamesake(Job job, Map<String, Place> client) {
+        List<Obligation> open = NamesakeRule.oneForEachHome(ledger.custodies());
+        for (PlaceRule.Folder folder : new PlaceRule(job, Maps.transformValues(client, Place::name)).folders()) {
+            Refusal refusal = folder.isArchive()
+                    ? null
+                    : NamesakeRule.refusal(new StoreRule.Side(folder.path(), folder.places()), open);
+            if (refusal != null) {
+                throw new BadInputException(refusal.reason());
+            }
+        }
     }
 
     /** Counts the job's memory as taken until the ledger has it, so that jobs which come at once cannot share the last room. */

@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableMap;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -62,7 +63,7 @@ public final class MoveRule {
     }
 
     /**
-     * For rows that have {@link #hasLeft left} their own job's archive, the same holds of the job that took them in.
+     * The same holds of another job that has released rows into their home, as the one does that took them in.
      * Its own obligations may have ended, and no run of it moves another job's home.
      *
      * @return that job's present {@code archive}, read under the owed names; empty unless it has released rows into their home and left it since
@@ -79,6 +80,19 @@ public final class MoveRule {
                         .findFirst()
                         .map(terms ->
                                 LastCopyRule.of(other, terms.archiveSettings()).newHome(owed, archive));
+    }
+
+    /** Whether the job's file names another archive than one of its releases did. */
+    public static boolean hasMoved(Job job, Custody custody) {
+        Home named = Home.of(job, null, null);
+        return custody.obligations().stream()
+                .filter(release -> release.kind() == Obligation.Kind.RELEASE)
+                .map(release -> Home.of(release.terms(), null))
+                .distinct()
+                .anyMatch(then -> !named.holds(then)
+                        || !Objects.equals(named.settings().profile(), then.settings().profile())
+                        || !named.settings().at().containsAll(then.settings().at())
+                        || (then.settings().at().isEmpty() && !named.settings().at().isEmpty()));
     }
 
     /**

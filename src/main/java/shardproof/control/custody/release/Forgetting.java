@@ -1,7 +1,6 @@
 package shardproof.control.custody.release;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -62,12 +61,15 @@ public final class Forgetting {
         List<Obligation> open = session.state().custody().obligations().stream()
                 .filter(Obligation::isOpen)
                 .toList();
-        if (open.isEmpty()) {
-            return completedFuture(Optional.empty());
-        }
-        refuseIf(ActRule.forgetRefusal(open, Map.of()));
-        return new Patience(session, caller).watch(lookFor(open)).thenApply(listed -> {
-            refuseIf(ActRule.forgetRefusal(open, doubts));
+        refuseIf(open.isEmpty() ? null : ActRule.forgetRefusal(open, Map.of()));
+        CompletableFuture<?> settled = lookFor(open).thenCompose(listed -> {
+            refuseIf(open.isEmpty() ? null : ActRule.forgetRefusal(open, doubts));
+            return new Dependents(session).settle();
+        });
+        return new Patience(session, caller).watch(settled).thenApply(done -> {
+            if (open.isEmpty()) {
+                return Optional.empty();
+            }
             caller.requireWaiting();
             Command.Stamp stamp = session.environment.stamp(caller.name());
             var decree = new ActRule.Decree(

@@ -2,6 +2,7 @@ package shardproof.control.custody.release;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -11,10 +12,15 @@ import shardproof.common.Refusal;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.LaterReads;
 import shardproof.control.scans.ListingSnapshot;
+import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
+import shardproof.job.Locations;
 import shardproof.ledger.JobState;
 import shardproof.ledger.ListingCommand;
 import shardproof.rules.ReleaseRule;
+import shardproof.rules.StoreRule;
+import shardproof.rules.custody.NamesakeRule;
+import shardproof.rules.custody.Obligation;
 
 /** Lists the archive and the claimed shards' sources afresh, and holds what they show against the candidates' verdicts. */
 record ListingStep(Candidates candidates, ChangeDetector detector) {
@@ -36,9 +42,23 @@ record ListingStep(Candidates candidates, ChangeDetector detector) {
         candidates.shards().forEach(shard -> candidates.object(shard, change(shard, listing)));
         candidates.shards().forEach(shard -> candidates.object(shard, tableOver(shard, listing)));
         candidates.objectToAll(listing.refusals().get(FileRole.ARCHIVE));
+        objectToNamesakes();
         return !candidates.request.certificateOnly()
                 && candidates.shards().stream()
                         .anyMatch(shard -> candidates.objections(shard).isEmpty());
+    }
+
+    /** The listing has settled the sources' places. */
+    private void objectToNamesakes() {
+        Session session = candidates.session;
+        List<Obligation> open = NamesakeRule.oneForEachHome(session.ledger.custodies());
+        for (int shard : List.copyOf(candidates.shards())) {
+            String path = session.job.sources().get(shard).path();
+            if (path != null) {
+                var source = new StoreRule.Side(Locations.topFolder(path), session.places.of(shard));
+                candidates.object(shard, NamesakeRule.refusal(source, open));
+            }
+        }
     }
 
     /** A release stands whatever the listing objects to, but its files must not go once a table has taken them over. */

@@ -1,6 +1,7 @@
 package shardproof.control.custody.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.control.Site.verdicts;
 import static shardproof.reconcile.Verdict.MISMATCH;
 import static shardproof.reconcile.Verdict.REFUSED;
@@ -13,8 +14,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Reply;
 import shardproof.api.Request;
+import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.control.OnSite;
 import shardproof.control.Row;
@@ -97,6 +100,48 @@ class AbandonedCopyTest extends OnSite {
             assertThat(outcome.code()).isNull();
             assertRowsLieIn("last/");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void migratedRowsFollowTheMoveOfAJobThatIsForgotten(boolean sooner) throws IOException {
+        site.verify();
+        assertThat(site.release(0, null).code()).isNull();
+        assertThat(release("second", "archive/", "cold/", "").code()).isNull();
+        site.delete("archive");
+        moveAndRetire("second", "archive/", "moved/", allRows());
+
+        site.call(new Request.Forget("second"));
+
+        assertRowsLieIn("moved/");
+        assertThat(release("third", "moved/", "last/", sooner ? SOONER : "").code())
+                .isEqualTo(sooner ? Code.RELEASED_ROWS_AT_RISK : null);
+    }
+
+    @Test
+    void aJobIsNotForgottenWhileMigratedRowsCannotFollowItsMove() throws IOException {
+        site.verify();
+        assertThat(site.release(0, null).code()).isNull();
+        assertThat(release("second", "archive/", "cold/", "").code()).isNull();
+        moveAndRetire("second", "archive/", "moved/", Row.all(1));
+
+        assertThatThrownBy(() -> site.call(new Request.Forget("second"))).isInstanceOf(BadInputException.class);
+
+        site.verifyAs(Site.JOB.replace("archive/workspace={workspace}/", "cold/"));
+        site.call(new Request.Forget("second"));
+        assertRowsLieIn("cold/");
+    }
+
+    private void moveAndRetire(String job, String source, String archive, List<Row> rows) throws IOException {
+        site.write(archive + "all", rows);
+        site.verifyAs(job(job, source, archive));
+        retire(job);
+    }
+
+    private void retire(String job) {
+        assertThat(site.call(new Request.Retire(job, List.of(0), List.of(), "owed by another job", false, null))
+                        .refusal())
+                .isNull();
     }
 
     private void assertRowsLieIn(String folder) {

@@ -153,10 +153,9 @@ class ArchiveMoveTest extends OnRestores {
     void aRestoredJobKeepsTheStoreOfItsArchive(boolean clientKnows) throws Exception {
         releaseOnTheFiler();
         restoreAt(MIRROR);
-        Map<String, Place> places = clientKnows ? Map.of(site.path("archive") + "/", MIRROR) : Map.of();
-        var request = new Request.Verify(site.job(), null, site.job().shards(), false, false).withPlaces(places);
+        site.store.abstains = !clientKnows;
 
-        assertThatThrownBy(() -> site.call(request)).hasMessageContainingAll(FILER.name(), "--moved");
+        assertThatThrownBy(() -> submit(OnNodes.JOB, false)).hasMessageContainingAll(FILER.name(), "--moved");
 
         showArchiveAt(FILER);
         assertThat(Site.verdicts(submit(OnNodes.JOB, false))).containsOnly(Verdict.VERIFIED);
@@ -170,15 +169,14 @@ class ArchiveMoveTest extends OnRestores {
             restoreAt(FILER);
         }
         var request = new Request.Audit(site.job(), null, null, false, Map.of(), null, null, true);
-        String folder = site.path("archive") + "/";
 
         showArchiveAt(MIRROR);
-        Reply.Auditing refused = site.call(request.withPlaces(Map.of(folder, MIRROR)));
+        Reply.Auditing refused = site.call(request);
         assertThat(refused.run()).isNull();
         assertThat(refused.obstacle()).contains(Code.PLACE_DIFFERS.toString());
 
         showArchiveAt(FILER);
-        assertThat(site.call(request.withPlaces(Map.of(folder, FILER))).run()).isNotNull();
+        assertThat(site.call(request).run()).isNotNull();
     }
 
     private void restoreAt(Place place) throws IOException {

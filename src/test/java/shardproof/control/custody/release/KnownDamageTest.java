@@ -1,6 +1,7 @@
 package shardproof.control.custody.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.control.Site.archive;
 import static shardproof.control.Site.verdicts;
 import static shardproof.reconcile.Verdict.VERIFIED;
@@ -16,6 +17,7 @@ import shardproof.api.JobStatus;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.ShardStatus;
+import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.control.Auditor;
 import shardproof.control.OnNodes;
@@ -120,6 +122,50 @@ class KnownDamageTest extends OnSite {
 
         assertThat(releaseBackup().code()).isNull();
         assertThat(site.takeReads()).noneMatch(file -> file.startsWith("cold/"));
+    }
+
+    @Test
+    void aJobIsNotForgottenWhileOnlyItKnowsOfTheDamage() throws Exception {
+        release();
+        rotIf(true, cold(1));
+        new Auditor(site).audit(null);
+        retire();
+
+        assertThatThrownBy(() -> site.call(new Request.Forget("migration"))).isInstanceOf(BadInputException.class);
+
+        site.write("job.yaml", Site.JOB);
+        new Auditor(site).audit(null);
+        site.call(new Request.Forget("migration"));
+        assertThat(releaseBackup().code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMirrorUnderTheArchivesPathIsNotMigratedInItsPlace(boolean mirror) throws Exception {
+        String folder = site.path("archive") + "/";
+        var filer = new Place("/data (nfs filer:/history)");
+        Place source = mirror ? new Place("/data (nfs mirror:/history)") : filer;
+        String migration = MIGRATION.replace("cold/", "cold/, assume: [separate-copy]");
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            site.write(cold(workspace), Row.all(workspace));
+        }
+        site.store.places.put(folder, source);
+        site.verifyAs(migration);
+        site.close();
+        site.store.places.put(folder, filer);
+        site.write("job.yaml", OnNodes.JOB);
+        site.verifyAndRelease();
+        site.close();
+        site.store.places.put(folder, source);
+        site.write("job.yaml", migration);
+
+        assertThat(site.release(0, null).code()).isEqualTo(mirror ? Code.PLACE_DIFFERS : null);
+        assertThat(statusOf("notes").shards().getFirst().obligations())
+                .allMatch(owed -> owed.home().contains(mirror ? "/archive/" : "/cold/"));
+        if (mirror) {
+            assertThatThrownBy(() -> site.verifyAs(migration.replace("migration", "later")))
+                    .isInstanceOf(BadInputException.class);
+        }
     }
 
     @Test
