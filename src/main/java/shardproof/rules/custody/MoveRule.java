@@ -90,9 +90,11 @@ public final class MoveRule {
                 .map(release -> Home.of(release.terms(), null))
                 .distinct()
                 .anyMatch(then -> !named.holds(then)
-                        || !Objects.equals(named.settings().profile(), then.settings().profile())
+                        || !Objects.equals(
+                                named.settings().profile(), then.settings().profile())
                         || !named.settings().at().containsAll(then.settings().at())
-                        || (then.settings().at().isEmpty() && !named.settings().at().isEmpty()));
+                        || (then.settings().at().isEmpty()
+                                && !named.settings().at().isEmpty()));
     }
 
     /**

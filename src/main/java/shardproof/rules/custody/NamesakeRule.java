@@ -36,9 +36,8 @@ public final class NamesakeRule {
                 .map(owed -> new Refusal(
                         Code.PLACE_DIFFERS,
                         ("the source %s has the path of %s, where the job %s owes rows, and one path cannot name two stores."
-                                        + " If they are one store, give both of its names under the source's `at`."
-                                        + " If that archive has moved here, verify its job with --moved."
-                                        + " Otherwise reach this source under another path, or use another ledger")
+                                        + " Give both names under the source's `at` if they are one store, verify that job with --moved if its"
+                                        + " archive has moved here, or else reach this source under another path")
                                 .formatted(source, owed.home().side(), owed.job()),
                         source.folder()))
                 .orElse(null);

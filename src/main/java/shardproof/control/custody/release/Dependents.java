@@ -59,9 +59,10 @@ record Dependents(Session session) {
                     behind.stream()
                             .filter(owed -> copies.hasMigrated(owed) != homes.containsKey(owed.id()))
                             .findFirst()
-                            .ifPresent(owed -> refuse(
-                                    owed,
-                                    "a copy that this job has left. Verify that job on the archive that is to keep its rows, with --moved"));
+                            .ifPresent(
+                                    owed -> refuse(
+                                            owed,
+                                            "a copy that this job has left. Verify that job on the archive that is to keep its rows, with --moved"));
                     return homes.isEmpty() ? Futures.done() : record(owner, homes);
                 });
     }
@@ -89,7 +90,9 @@ record Dependents(Session session) {
                         .values()),
                 ofHome -> {
                     List<Obligation> owed = List.copyOf(ofHome);
-                    return (owed.stream().anyMatch(damage::mayHaveRotted) ? completedFuture(true) : hasReadOtherBytes(owed))
+                    return (owed.stream().anyMatch(damage::mayHaveRotted)
+                                    ? completedFuture(true)
+                                    : hasReadOtherBytes(owed))
                             .thenCompose(doubted -> doubted ? requireProved(owed) : Futures.done());
                 });
     }

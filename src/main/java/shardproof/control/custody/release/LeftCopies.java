@@ -67,10 +67,10 @@ final class LeftCopies {
                                     owed, List.of(owed.home()), Lifetime.owed(owed, owner.job(), custodies));
                             return jobs.stream()
                                     .filter(other -> follows || MoveRule.hasMoved(other.job(), other.custody()))
-                                    .flatMap(other ->
-                                            MoveRule.nextHome(alike, other.job(), other.home(null), other.custody())
-                                                    .map(next -> new Move(other.job().name(), next))
-                                                    .stream())
+                                    .flatMap(other -> MoveRule.nextHome(
+                                            alike, other.job(), other.home(null), other.custody())
+                                            .map(next -> new Move(other.job().name(), next))
+                                            .stream())
                                     .toList();
                         });
     }
@@ -97,17 +97,19 @@ final class LeftCopies {
         proved.forEach(owed -> movesFrom(owed, folders).forEach(move -> byArchive.put(move.archive(), owed)));
         Set<String> safe = new HashSet<>();
         Set<String> atRisk = new HashSet<>();
-        return Futures.each(byArchive.keySet(), archive -> lasting.find(archive, byArchive.get(archive))
-                        .thenCompose(found -> {
-                            safe.addAll(found);
-                            List<Obligation> others = byArchive.get(archive).stream()
-                                    .filter(owed -> !found.contains(owed.id()))
-                                    .toList();
-                            return others.isEmpty() || !touches(folders, archive)
-                                    ? completedFuture(Set.<String>of())
-                                    : present.find(archive, others);
-                        })
-                        .thenAccept(atRisk::addAll))
+        return Futures.each(
+                        byArchive.keySet(),
+                        archive -> lasting.find(archive, byArchive.get(archive))
+                                .thenCompose(found -> {
+                                    safe.addAll(found);
+                                    List<Obligation> others = byArchive.get(archive).stream()
+                                            .filter(owed -> !found.contains(owed.id()))
+                                            .toList();
+                                    return others.isEmpty() || !touches(folders, archive)
+                                            ? completedFuture(Set.<String>of())
+                                            : present.find(archive, others);
+                                })
+                                .thenAccept(atRisk::addAll))
                 .thenApply(done -> {
                     byArchive.values().stream()
                             .filter(owed -> hasMigrated(owed) && !safe.contains(owed.id()))
