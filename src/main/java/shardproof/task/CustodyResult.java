@@ -1,5 +1,7 @@
 package shardproof.task;
 
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Refusal;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import java.util.Map;
@@ -27,9 +29,13 @@ public sealed interface CustodyResult extends Result {
     @JsonTypeName("matched")
     record Matched(List<String> arrivals, Digest strangers, long compared) implements CustodyResult {}
 
-    /** The first few files that were recognized, and whether every file that was looked for has been. A {@link CustodyTask.Remains} also tells the shards that lack none. */
+    /** The first few files that were recognized, and whether every file that was looked for has been. A {@link CustodyTask.Remains} also tells the shards that lack none, or why it could not list an archive. */
     @JsonTypeName("recognized")
-    record Recognized(List<String> paths, boolean all, Set<Integer> wholeShards) implements CustodyResult {
+    record Recognized(List<String> paths, boolean all, Set<Integer> wholeShards, @Nullable Refusal unseen) implements CustodyResult {
+        public Recognized(List<String> paths, boolean all, Set<Integer> wholeShards) {
+            this(paths, all, wholeShards, null);
+        }
+
         public Recognized(List<String> paths, boolean all) {
             this(paths, all, Set.of());
         }

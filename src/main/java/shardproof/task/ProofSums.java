@@ -1,5 +1,7 @@
 package shardproof.task;
 
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Refusal;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
@@ -21,10 +23,10 @@ import shardproof.reconcile.Digest;
  * @param misplaced the shards of which a query may miss a picked row, as if it contradicts its file's path
  * @param pages list the files that hold the picked rows
  * @param erased what the pick's erasures have changed to give {@code rows}
+ * @param unseen why some files could not be listed or read. The other files may give a digest all the same.
  */
 @JsonTypeName("proof-sums")
-public record ProofSums(Map<Integer, Digest> rows, Set<Integer> misplaced, List<Page> pages, SelectedSums erased)
-        implements Result {
+public record ProofSums(Map<Integer, Digest> rows, Set<Integer> misplaced, List<Page> pages, SelectedSums erased, @Nullable Refusal unseen) implements Result {
     public static final ProofSums NONE = new ProofSums(Map.of(), Set.of(), List.of());
 
     public ProofSums {
@@ -32,7 +34,11 @@ public record ProofSums(Map<Integer, Digest> rows, Set<Integer> misplaced, List<
     }
 
     public ProofSums(Map<Integer, Digest> rows, Set<Integer> misplaced, List<Page> pages) {
-        this(rows, misplaced, pages, SelectedSums.NONE);
+        this(rows, misplaced, pages, SelectedSums.NONE, null);
+    }
+
+    public ProofSums missing(@Nullable Refusal cause) {
+        return new ProofSums(rows, misplaced, pages, erased, cause);
     }
 
     /** Sums with which no others give these shards' rows. */
@@ -45,7 +51,7 @@ public record ProofSums(Map<Integer, Digest> rows, Set<Integer> misplaced, List<
         Map<Integer, Digest> rest = new TreeMap<>(rows);
         changes.changes()
                 .forEach((shard, change) -> rest.computeIfPresent(shard, (_, all) -> all.minus(change.taken())));
-        return new ProofSums(rest, misplaced, pages, changes);
+        return new ProofSums(rest, misplaced, pages, changes, unseen);
     }
 
     /** The sums of tasks that shared no file. */
@@ -62,7 +68,8 @@ public record ProofSums(Map<Integer, Digest> rows, Set<Integer> misplaced, List<
                 rows,
                 misplaced,
                 pages,
-                SelectedSums.of(parts.stream().map(ProofSums::erased).toList()));
+                SelectedSums.of(parts.stream().map(ProofSums::erased).toList()),
+parts.stream().flatMap(part -> Stream.ofNullable(part.unseen)).findFirst().orElse(null));
     }
 
     public Digest rowsOf(int shard) {

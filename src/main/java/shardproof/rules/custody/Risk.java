@@ -57,8 +57,9 @@ public record Risk(
 
     /** Whether the gate could not look. Nothing may be wrong then, so nobody is advised to give anything up. */
     boolean isUnknown() {
-        return kind == Kind.SILENT_SOURCE
-                || refusal.code() == Code.TRY_AGAIN
-                || refusal.code().isOutage();
+        return switch (refusal.code()) {
+            case RELEASED_ROWS_AT_RISK, UNACCOUNTED, KEY_STOLEN -> false;
+            default -> true;
+        };
     }
 }

@@ -1,5 +1,6 @@
 package shardproof.worker.custody;
 
+import java.util.concurrent.atomic.AtomicReference;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -97,10 +98,12 @@ public record ProofRunner(TaskContext context, TaskStores stores, InputReader re
         var archive =
                 new ArchiveListing(context, task.layout(), reading.ownSettings() ? reading.table() : task.layout());
         Input<?> input = archive.input();
-        List<Split> inRange = list(archive, task);
-        if (inRange == null) {
+        List<Split> inRange;
+        try {
+            inRange = list(archive, task);
+        } catch (IOException e) {
             // What stops this listing, such as a table's log, speaks against the files of the other ranges too.
-            return task.range().equals(PathRange.ALL) ? ProofSums.NONE : ProofSums.against(task.shards());
+            return (task.range().equals(PathRange.ALL) ? ProofSums.NONE : ProofSums.against(task.shards())).missing(FailedLooks.of(e));
         }
         Map<StoredFile, Split> splits = Maps.uniqueIndex(inRange, Split::identity);
         List<StoredFile> listed = List.copyOf(splits.keySet());
@@ -117,6 +120,7 @@ public record ProofRunner(TaskContext context, TaskStores stores, InputReader re
         var known = new KnownFiles(context, manifests(), task, files);
         InputReader.Witness witness = witness(known);
         long[] twins = marksOf(task.without().twins());
+var unseen = new AtomicReference<@Nullable Refusal>();
         try (var rows = new PickedRows(context, task.layout(), task.pick().reading(), task.shards());
                 var erased = new SelectedRows(
                         context,
@@ -138,7 +142,10 @@ public record ProofRunner(TaskContext context, TaskStores stores, InputReader re
             KeyShares.forEach(task.pick().keys(), context, stores, keys -> {
                 reader.forEachConfirmed(unread, StoredFile::physical, witness, (file, fetched) -> {
                     Split split = requireNonNull(splits.get(file));
-                    try {
+if (fetched.failure() != null) {
+unseen.compareAndSet(null, FailedLooks.of(fetched.failure()));
+}
+try {
                         if (fetched.failure() == null && Arrays.binarySearch(twins, markOf(fetched.sha256())) < 0) {
                             Function<FileRole.Data, RowSource> open = role -> input.open(split, role, fetched::content);
                             var role = (FileRole.Data) input.roleOf(split);
@@ -148,7 +155,8 @@ public record ProofRunner(TaskContext context, TaskStores stores, InputReader re
                             }
                         }
                     } catch (FileBlocks.Failure failure) {
-                        witness.tell(failure.refusal);
+                        unseen.compareAndSet(null, FailedLooks.of(failure.refusal));
+witness.tell(failure.refusal);
                     } catch (FileFault fault) {
                         // Any other fault may come from this reading, which need not be that of the file's job.
                         if (fault.code() == Code.FILE_DAMAGED) {
@@ -158,7 +166,7 @@ public record ProofRunner(TaskContext context, TaskStores stores, InputReader re
                 });
                 erased.stopCounting();
             });
-            return rows.result(files).less(erased.result(stores.scratch()));
+            return rows.result(files).less(erased.result(stores.scratch())).missing(unseen.get());
         }
     }
 
@@ -198,14 +206,13 @@ public record ProofRunner(TaskContext context, TaskStores stores, InputReader re
         return own == null || places.stream().anyMatch(place -> place.admits(own));
     }
 
-    /** Null if the folder cannot be listed. */
-    private @Nullable List<Split> list(ArchiveListing archive, ProofTask.SumListed task) {
+    private List<Split> list(ArchiveListing archive, ProofTask.SumListed task) throws IOException {
         Input<?> input = archive.input();
-        try {
-            if (!isAt(context.store, Locations.topFolder(task.layout().archivePath()), task.places())) {
-                return null;
-            }
-            return archive.select(
+        String folder = Locations.topFolder(task.layout().archivePath());
+        if (!isAt(context.store, folder, task.places())) {
+            throw FailedLooks.elsewhere(folder);
+        }
+        return archive.select(
                     task.range(),
                     Lists.transform(
                             task.known().catalog(), segment -> segment.span().last()),
@@ -214,10 +221,7 @@ public record ProofRunner(TaskContext context, TaskStores stores, InputReader re
                                     && task.without().folders().stream()
                                             .noneMatch(split.file().path()::startsWith)
                                     && input.roleOf(split) instanceof FileRole.Data));
-        } catch (IOException e) {
-            LoggerFactory.getLogger(ProofRunner.class).debug("The home of an obligation cannot be listed", e);
-            return null;
-        }
+        
     }
 
     Predicate<StoredFile> picked(ProofTask.Pick pick, List<Integer> shards, List<StoredFile> candidates)

@@ -1,5 +1,6 @@
 package shardproof.worker.custody;
 
+import shardproof.input.InputException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedListMultimap;
@@ -62,7 +63,7 @@ record RemainingFiles(TaskContext context, Manifests manifests) {
                         .toList());
     }
 
-    /** An archive that cannot be listed shows no file. For a source the task fails, since nobody may be told that its files are gone. */
+    /** An archive that cannot be listed shows no file, and the result says why. For a source the task fails, since nobody may be told that its files are gone. */
     CustodyResult.Recognized run(CustodyTask.Remains task) throws IOException {
         Map<Page, Set<Integer>> shardsByPage = new LinkedHashMap<>();
         pagesOf(List.copyOf(task.shardsByNode().keySet()), task.archive() != null)
@@ -78,9 +79,16 @@ record RemainingFiles(TaskContext context, Manifests manifests) {
         Set<Integer> lacking = new HashSet<>();
         for (List<Page> pages :
                 SameFiles.batches(List.copyOf(shardsByPage.keySet()), context.budgetBytes / FILE_BYTES)) {
-            Optional<Set<Integer>> found = lacking(task, read(pages, shardsByPage, task.range()));
-            found.ifPresent(lacking::addAll);
-            if (found.isEmpty() || (!lacking.isEmpty() && lacking.containsAll(asked))) {
+            Wanted wanted = read(pages, shardsByPage, task.range());
+            try {
+                lacking.addAll(lacking(task, wanted));
+            } catch (IOException e) {
+                if (task.archive() == null) {
+                    throw e;
+                }
+                return new CustodyResult.Recognized(List.of(), false, Set.of(), FailedLooks.of(e));
+            }
+            if (!lacking.isEmpty() && lacking.containsAll(asked)) {
                 return new CustodyResult.Recognized(List.of(), false);
             }
         }
@@ -121,8 +129,8 @@ record RemainingFiles(TaskContext context, Manifests manifests) {
         return wanted;
     }
 
-    /** The shards of which a file is not listed. Absent if an archive cannot be listed at all. */
-    private Optional<Set<Integer>> lacking(CustodyTask.Remains task, Wanted wanted) throws IOException {
+    /** The shards of which a file is not listed. */
+private Set<Integer> lacking(CustodyTask.Remains task, Wanted wanted) throws IOException {
         Map<Set<Integer>, long[]> byShards = new HashMap<>();
         wanted.marks.forEach((shards, each) -> byShards.put(shards, each.build().toArray()));
         wanted.marks.clear();
@@ -137,31 +145,24 @@ record RemainingFiles(TaskContext context, Manifests manifests) {
                 }
             }
         };
-        try {
-            list(task, wanted, visitor);
-        } catch (IOException e) {
-            if (task.archive() == null) {
-                throw e;
-            }
-            LoggerFactory.getLogger(RemainingFiles.class).debug("Another job's archive cannot be listed", e);
-            return Optional.empty();
-        }
+        list(task, wanted, visitor);
         // Two manifests may list one file.
-        return Optional.of(byShards.entrySet().stream()
+        return byShards.entrySet().stream()
                 .filter(each ->
                         !Arrays.stream(each.getValue()).allMatch(mark -> found.get(Arrays.binarySearch(marks, mark))))
                 .flatMap(each -> each.getKey().stream())
-                .collect(Collectors.toSet()));
-    }
+                .collect(Collectors.toSet());
+ }
 
     private void list(CustodyTask.Remains task, Wanted wanted, Consumer<StoredFile> visitor) throws IOException {
         PathRange range = wanted.mayLieOutside ? PathRange.ALL : task.range();
         Store store = context.store.withProfiles(task.profiles());
         if (!ProofRunner.isAt(store, task.folder(), task.places())) {
+            InputException elsewhere = FailedLooks.elsewhere(task.folder());
             if (task.archive() == null) {
-                throw new RefusalException(Result.Refused.of(
-                        new Refusal(Code.PLACE_DIFFERS, "the workers find " + task.folder() + " in another store")));
+                throw new RefusalException(Result.Refused.of(elsewhere.refusal()));
             }
+            throw elsewhere;
         } else if (task.archive() != null) {
             new ArchiveListing(context, task.archive()).select(range, wanted.somePaths, split -> {
                 visitor.accept(split.identity());

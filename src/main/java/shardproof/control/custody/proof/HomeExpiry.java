@@ -1,5 +1,6 @@
 package shardproof.control.custody.proof;
 
+import shardproof.rules.custody.Presence;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
@@ -45,7 +46,7 @@ record HomeExpiry(Session session, Home home, Predicate<Obligation> relied) {
     record Held(ListedFiles files, Prover.Proof proof) {}
 
     /** By id, why an obligation's files may not last. A store that does not tell is such a reason. */
-    CompletableFuture<Map<String, Refusal>> doubts(Map<Obligation, Held> found, Function<Obligation, Lifetime> owed) {
+    CompletableFuture<Map<String, Presence>> doubts(Map<Obligation, Held> found, Function<Obligation, Lifetime> owed) {
         Map<List<?>, Map<Obligation, Held>> byFiles = new LinkedHashMap<>();
         found.forEach((obligation, held) -> byFiles.computeIfAbsent(
                         Arrays.asList(
@@ -55,16 +56,14 @@ record HomeExpiry(Session session, Home home, Predicate<Obligation> relied) {
                                 held.proof().pages()),
                         _ -> new LinkedHashMap<>())
                 .put(obligation, held));
-        Map<String, Refusal> doubts = new TreeMap<>();
+        Map<String, Presence> doubts = new TreeMap<>();
         return Futures.each(byFiles.values(), group -> {
                     List<Held> all = List.copyOf(group.values());
                     if (!showsLifetimes(all.getFirst().files())) {
                         group.keySet()
                                 .forEach(obligation -> doubts.put(
                                         obligation.id(),
-                                        new Refusal(
-                                                Code.ARCHIVE_EXPIRES,
-                                                "the store of " + home.folder()
+                                        new Presence.Absent("the store of " + home.folder()
                                                         + " is not known to show every lifetime, and their job does not assume "
                                                         + Assumption.VISIBLE_EXPIRY)));
                         return Futures.done();
@@ -109,21 +108,21 @@ record HomeExpiry(Session session, Home home, Predicate<Obligation> relied) {
                 files.look(), new ProbeTask.Expiry(name, shards, 0, parts, false, archive, eachFile), true));
     }
 
-    private static Optional<Refusal> doubt(ExpiryDates dates, int shard, Lifetime owed) {
+    private Optional<Presence> doubt(ExpiryDates dates, int shard, Lifetime owed) {
         return Optional.ofNullable(dates.first().get(shard))
                 .filter(file -> !owed.allowsDeletionOn(file.day()))
-                .map(file ->
-                        new Refusal(Code.ARCHIVE_EXPIRES, "the store will delete " + file.path() + " on " + file.day()))
-                .or(() -> dates.untold().stream().findFirst().map(HomeExpiry::ofSilence));
+                .<Presence>map(file -> new Presence.Absent("the store will delete " + file.path() + " on " + file.day()))
+                .or(() -> dates.untold().stream().findFirst().map(this::ofSilence));
     }
 
-    /** A file that has changed since the listing says nothing against the home, and the next listing has its successor. */
-    private static Refusal ofSilence(Result.Trouble untold) {
-        String why = ExpiryDates.describe(untold);
-        return untold instanceof Result.Refused refused
-                        && refused.refusals().getFirst().code() == Code.FILE_CHANGED
-                ? new Refusal(
-                        Code.TRY_AGAIN, "an archive that owes rows changed during this check (" + why + "); try again")
-                : new Refusal(Code.ARCHIVE_EXPIRES, why);
+    /** An outage says nothing against the home. Nor does a file that has changed since the listing, whose successor the next one has. */
+    private Presence ofSilence(Result.Trouble untold) {
+        if (untold instanceof Result.Refused refused) {
+            Refusal cause = refused.refusals().getFirst();
+            if (cause.code().isOutage() || cause.code() == Code.FILE_CHANGED || cause.code() == Code.PLACE_DIFFERS) {
+                return new Presence.Unknown(home.folder(), cause);
+            }
+        }
+        return new Presence.Absent(ExpiryDates.describe(untold));
     }
 }

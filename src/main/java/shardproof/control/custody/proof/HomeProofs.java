@@ -1,5 +1,6 @@
 package shardproof.control.custody.proof;
 
+import shardproof.rules.custody.Presence;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
@@ -62,6 +63,9 @@ public final class HomeProofs {
     private final List<Custody> custodies;
     private final KnownDamage damage;
 
+/** By id, what the looks so far have shown. */
+private final Map<String, Presence> seen = new TreeMap<>();
+
     private final Map<String, List<Provable>> shortened;
     private final Map<String, Home> nextHomes;
 
@@ -85,20 +89,29 @@ public final class HomeProofs {
         damage = new KnownDamage(List.copyOf(session.ledger.states()));
     }
 
-    /**
-     * The obligations whose rows were found, by id.
-     *
-     * @param lasting those that a home keeps for as long as they are owed
-     * @param fleeting for the others, why it may not
-     */
-    public record AtHomes(Set<String> lasting, Map<String, Refusal> fleeting) {
-        public static final AtHomes NONE = new AtHomes(Set.of(), Map.of());
+    /** What the looks have shown, by id. */
+    public record AtHomes(Map<String, Presence> byId) {
+        public static final AtHomes NONE = new AtHomes(Map.of());
 
-        /** The refusal for an obligation of which it is only unknown whether it lasts, since a file changed under the question. */
-        public Optional<Refusal> callToRepeat(Obligation owed) {
-            return Optional.ofNullable(fleeting.get(owed.id())).filter(why -> why.code() == Code.TRY_AGAIN);
+        public Presence of(Obligation owed) {
+            return byId.getOrDefault(owed.id(), Presence.ABSENT);
+        }
+
+        /** The ids of those that a home keeps for as long as they are owed. */
+        public Set<String> lasting() {
+            return Maps.filterValues(byId, Presence.Found.class::isInstance).keySet();
+        }
+
+        /** The refusal for the first of these obligations whose look has failed. */
+        public Optional<Refusal> unknownAmong(Collection<Obligation> obligations) {
+            return obligations.stream()
+                    .flatMap(owed -> of(owed) instanceof Presence.Unknown unknown ? Stream.of(unknown.refusal(owed)) : Stream.empty())
+                    .findFirst();
         }
     }
+
+    /** The new homes, by id, and what was seen of the obligations that have none. */
+    public record NewHomes(Map<String, Home> homes, AtHomes others) {}
 
     /**
      * Finds which obligations are proved at their homes, by themselves or by an heir at its own. One whose job has left that home
@@ -107,21 +120,18 @@ public final class HomeProofs {
      * @param relied those of which a deletion may destroy values. Each of their files is asked whether it will last.
      */
     public CompletableFuture<AtHomes> proved(Collection<Obligation> owed, Predicate<Obligation> relied) {
-        Set<String> proved = new TreeSet<>();
-        Map<String, Refusal> fleeting = new TreeMap<>();
+        
         return Futures.each(
                         Multimaps.index(owed, Obligation::job).asMap().values(),
-                        ofJob -> prove(ofJob, relied, proved, fleeting)
-                                .thenCompose(done -> proveAtNextHome(ofJob, relied, proved, fleeting)))
-                .thenApply(done -> new AtHomes(proved, Maps.filterKeys(fleeting, id -> !proved.contains(id))));
+                        ofJob -> prove(ofJob, relied)
+                                .thenCompose(done -> proveAtNextHome(ofJob, relied)))
+                .thenApply(done -> new AtHomes(seen));
     }
 
     /** Takes one job's homes in turn, since a proof at one spares the look at the next. */
     private CompletableFuture<Void> prove(
             Collection<Obligation> owed,
-            Predicate<Obligation> relied,
-            Set<String> proved,
-            Map<String, Refusal> fleeting) {
+            Predicate<Obligation> relied) {
         Map<Home, Map<Obligation, List<Provable>>> byHome = new LinkedHashMap<>();
         for (Obligation obligation : owed) {
             for (Provable record : atPresentHomes(obligation)) {
@@ -132,27 +142,25 @@ public final class HomeProofs {
         }
         return Futures.inTurn(List.copyOf(byHome.keySet()), home -> {
             Map<Obligation, List<Provable>> open = new LinkedHashMap<>(Objects.requireNonNull(byHome.get(home)));
-            open.keySet().removeIf(obligation -> proved.contains(obligation.id()));
-            return search(home, open, true).thenCompose(found -> sort(home, found, relied, proved, fleeting));
+            open.keySet().removeIf(this::isProved);
+            return search(home, open, true).thenCompose(found -> sort(home, found, relied));
         });
     }
 
     /** Takes back each proof at a home that the job has left, unless its present archive gives one too. */
     private CompletableFuture<Void> proveAtNextHome(
             Collection<Obligation> owed,
-            Predicate<Obligation> relied,
-            Set<String> proved,
-            Map<String, Refusal> fleeting) {
+            Predicate<Obligation> relied) {
         List<Obligation> behind = owed.stream()
-                .filter(each -> nextHomes.containsKey(each.id()) && proved.contains(each.id()))
+                .filter(each -> nextHomes.containsKey(each.id()) && isProved(each))
                 .toList();
-        behind.forEach(each -> proved.remove(each.id()));
+        behind.forEach(each -> seen.remove(each.id()));
         return Futures.each(
                         Multimaps.index(behind, each -> pinnedNextHome(each.id()))
                                 .asMap()
                                 .entrySet(),
                         next -> search(next.getKey(), Maps.toMap(next.getValue(), this::lineage), false)
-                                .thenCompose(found -> sort(next.getKey(), found, relied, proved, fleeting)))
+                                .thenCompose(found -> sort(next.getKey(), found, relied)))
                 .thenRun(() -> {});
     }
 
@@ -165,20 +173,17 @@ public final class HomeProofs {
                         named.path(), named.settings(), session.state().pins().get(named.folder()), null);
     }
 
-    /** Adds what was found to {@code proved} if it will last, and otherwise to {@code fleeting}. */
+    private boolean isProved(Obligation owed) {
+        return seen.get(owed.id()) instanceof Presence.Found;
+    }
+
+    /** Notes whether what was found will last. */
     private CompletableFuture<Void> sort(
             Home home,
             Map<Obligation, HomeExpiry.Held> found,
-            Predicate<Obligation> relied,
-            Set<String> proved,
-            Map<String, Refusal> fleeting) {
-        return doubts(home, found, relied).thenAccept(doubts -> {
-            fleeting.putAll(doubts);
-            found.keySet().stream()
-                    .map(Obligation::id)
-                    .filter(id -> !doubts.containsKey(id))
-                    .forEach(proved::add);
-        });
+            Predicate<Obligation> relied) {
+        return doubts(home, found, relied).thenAccept(doubts -> found.forEach((owed, held) -> seen.put(owed.id(),
+ doubts.getOrDefault(owed.id(), new Presence.Found(held.proof().way() == Prover.Way.UNCHANGED_FILES)))));
     }
 
     /** A home without its node. One from before pins takes the place that its job has pinned for the same archive since. */
@@ -189,7 +194,7 @@ public final class HomeProofs {
     }
 
     /** By id, why the files that gave these proofs may go while their rows are owed. */
-    private CompletableFuture<Map<String, Refusal>> doubts(
+    private CompletableFuture<Map<String, Presence>> doubts(
             Home home, Map<Obligation, HomeExpiry.Held> found, Predicate<Obligation> relied) {
         return new HomeExpiry(session, home, relied).doubts(found, obligation -> {
             JobState owner = jobs.get(obligation.job());
@@ -202,7 +207,7 @@ public final class HomeProofs {
      *
      * @return the new home of each obligation that is proved there, and of each heir that stood in for one
      */
-    public CompletableFuture<Map<String, Home>> provedAt(Home archive, Collection<Obligation> owed) {
+    public CompletableFuture<NewHomes> provedAt(Home archive, Collection<Obligation> owed) {
         Map<Obligation, List<Provable>> lineages = new LinkedHashMap<>();
         owed.forEach(obligation -> lineages.put(obligation, lineage(obligation)));
         Map<String, Home> homes = new TreeMap<>();
@@ -219,7 +224,7 @@ public final class HomeProofs {
                                                 archive.withNode(node.sha256())
                                                         .succeeding(
                                                                 each.getKey().home()))))))
-                .thenApply(stored -> homes);
+                .thenApply(stored -> new NewHomes(homes, new AtHomes(Maps.filterKeys(seen, id -> !homes.containsKey(id)))));
     }
 
     /** Records that share a layout are searched together. */
@@ -256,7 +261,8 @@ public final class HomeProofs {
                             places,
                             here,
                             look,
-                            group.stream().allMatch(owed -> owed.state() == Obligation.State.PROVED));
+                            group.stream().allMatch(owed -> owed.state() == Obligation.State.PROVED),
+ cause -> group.forEach(owed -> seen.putIfAbsent(owed.id(), new Presence.Unknown(home.folder(), cause))));
                     var prover = new Prover(records, OpenErasures.of(custodyOf(group.getFirst()))).allowingUnbegun();
                     return (byVersions ? believed(home, group) : completedFuture(Set.<String>of()))
                             .thenCompose(ids -> prover.byUnchangedFiles(files, record -> ids.contains(record.id())))

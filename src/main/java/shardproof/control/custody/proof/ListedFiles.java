@@ -1,5 +1,6 @@
 package shardproof.control.custody.proof;
 
+import java.util.function.Consumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ContiguousSet;
@@ -50,6 +51,7 @@ import shardproof.task.Result;
  * @param places the names of its store; empty if it was never pinned
  * @param look says whether a second worker must find the same
  * @param mayUseCatalog false if every file has to be read
+ * @param unseen hears why files could not be listed or read, so that rows which are not found may be there after all
  */
 record ListedFiles(
         Session session,
@@ -57,8 +59,7 @@ record ListedFiles(
         List<Place> places,
         ProofTask.Without without,
         SecondLook look,
-        boolean mayUseCatalog)
-        implements SearchedFiles {
+        boolean mayUseCatalog, Consumer<Refusal> unseen) implements SearchedFiles {
     /** One task reads about so many rows. */
     private static final long PART_ROWS = 20_000_000;
 
@@ -83,8 +84,7 @@ record ListedFiles(
         if (known.isEmpty()) {
             return completedFuture(Set.of());
         }
-        return TaskFailures.ignore(
-                cut(known, 1)
+        return unlessRefused(cut(known, 1)
                         .thenCompose(cuts -> Futures.each(
                                 cuts,
                                 cut -> look.run(
@@ -95,7 +95,10 @@ record ListedFiles(
                                                 List.of(),
                                                 first.all() && second.all(),
                                                 Set.copyOf(Sets.intersection(
-                                                        first.wholeShards(), second.wholeShards()))))))
+                                                        first.wholeShards(), second.wholeShards())), second.unseen())).thenApply(found -> {
+Stream.ofNullable(found.unseen()).forEach(unseen);
+return found;
+})))
                         .thenApply(found -> known.stream()
                                 .filter(record -> found.stream()
                                         .allMatch(range -> range.wholeShards().contains(record.shard())))
@@ -142,11 +145,27 @@ record ListedFiles(
                                 lastRead != null ? lastRead : Iterables.getFirst(proofs, null),
                                 catalog.in(range)),
                         catalog.files()))
-                .exceptionallyCompose(failure -> TaskFailures.ignore(
-                        lastRead == null && proofs.isEmpty()
-                                ? CompletableFuture.failedFuture(failure)
-                                : sum(pick, records, _ -> ProofTask.Known.NOTHING, 0),
-                        ProofSums.NONE));
+                .exceptionallyCompose(failure -> lastRead == null && proofs.isEmpty()
+                        ? CompletableFuture.failedFuture(failure)
+                        : sum(pick, records, _ -> ProofTask.Known.NOTHING, 0))
+                .exceptionally(failure -> ProofSums.NONE.missing(
+                        TaskFailedException.of(failure) instanceof Result.Refused refused
+                                ? refused.refusals().getFirst()
+                                : null))
+                .thenApply(sums -> {
+                    Stream.ofNullable(sums.unseen()).forEach(unseen);
+                    return sums;
+                });
+    }
+
+    /** A lost manifest leaves the question to a read. */
+    private <T> CompletableFuture<T> unlessRefused(CompletableFuture<T> step, T instead) {
+        return step.exceptionally(failure -> {
+            if (TaskFailedException.of(failure) instanceof Result.Refused refused) {
+                unseen.accept(refused.refusals().getFirst());
+            }
+            return instead;
+        });
     }
 
     /** Each job hashes with a key and terms of its own, so only the digests of the job whose rows these are can serve. */
@@ -228,11 +247,12 @@ record ListedFiles(
 
     /** Sums on which two workers differ prove nothing. */
     private static ProofSums agreed(ProofSums first, ProofSums second) {
+        Refusal unseen = first.unseen() != null ? first.unseen() : second.unseen();
         if (!first.rows().equals(second.rows()) || !first.misplaced().equals(second.misplaced())) {
-            throw new TaskFailedException(
-                    Result.Refused.of(new Refusal(Code.TRY_AGAIN, "two workers find different rows")));
+            throw new TaskFailedException(Result.Refused.of(
+                    Objects.requireNonNullElse(unseen, new Refusal(Code.TRY_AGAIN, "two workers find different rows"))));
         }
-        return second;
+        return second.missing(unseen);
     }
 
     private String folder() {

@@ -90,8 +90,7 @@ record ScannedFiles(ScanStage sides, Map<Integer, ScanStage.Scans> byOwner) impl
                             job,
                             sides.session().places.of(FileRole.ARCHIVE),
                             ProofTask.Without.NOTHING,
-                            SecondLook.at(sides.session(), FileRole.ARCHIVE).waived(),
-                            false)
+                            SecondLook.at(sides.session(), FileRole.ARCHIVE).waived(), false, _ -> {})
                     .sum(pick, records);
         }
         List<CompletableFuture<ProofSums>> parts = new ArrayList<>();

@@ -1,5 +1,6 @@
 package shardproof.control.custody.release;
 
+import shardproof.control.custody.proof.KnownDamage;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -255,7 +256,7 @@ final class CustodyStep {
     private void clear(List<Integer> shards) {
         Map<Integer, String> certificates = Maps.toMap(shards, candidates::certificate);
         Map<Integer, Refusal> refusals = dossier.clearance()
-                .refusals(certificates, session.ledger.custodies(), Maps.toMap(shards, this::waivedFor), _ -> false);
+                .refusals(certificates, session.ledger.custodies(), Maps.toMap(shards, this::waivedFor), new KnownDamage(List.copyOf(session.ledger.states()))::mayHaveRotted);
         refusals.forEach(candidates::object);
         cleared = Sets.difference(certificates.keySet(), refusals.keySet());
     }

@@ -1,5 +1,9 @@
 package shardproof.control.custody.release;
 
+import java.util.HashMap;
+import shardproof.rules.custody.Risk;
+import shardproof.control.custody.proof.HomeProofs;
+import shardproof.rules.custody.Presence;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
@@ -33,7 +37,8 @@ import shardproof.rules.custody.Waivers;
 /**
  * When a home is itself released as a source, its obligations move to the new archive. Rows decide that, and not paths:
  * they must be proved there, and no longer at their home without that source. They move
- * to an archive that is kept for a shorter time than they are owed only under a waiver.
+ * to an archive that is kept for a shorter time than they are owed only under a waiver. A look that fails stops the release, since
+ * nothing would make the move later.
  */
 final class HomeMoves {
     private final Candidates candidates;
@@ -41,7 +46,8 @@ final class HomeMoves {
     private final Set<String> searched = new HashSet<>();
     private final Map<String, Home> found = new TreeMap<>();
 
-    private final Table<String, List<String>, Boolean> staysAtHome = HashBasedTable.create();
+    private final Map<String, Presence> notFound = new HashMap<>();
+private final Table<String, List<String>, Presence> staysAtHome = HashBasedTable.create();
 
     /** The searches so far. They run in turn, so that none repeats another's reads. */
     private CompletableFuture<?> searches = Futures.done();
@@ -55,11 +61,12 @@ final class HomeMoves {
     void forget(Premises.Due due) {
         searched.removeAll(due.records());
         found.keySet().removeAll(due.records());
+notFound.keySet().removeAll(due.records());
         staysAtHome.rowKeySet().removeAll(Sets.union(due.records(), due.homes()));
     }
 
     boolean reliesOnHomeOf(String id) {
-        return staysAtHome.row(id).containsValue(true);
+        return staysAtHome.row(id).values().stream().anyMatch(Presence.Found.class::isInstance);
     }
 
     /** The new homes, by id, of the obligations that a release of these shards moves. */
@@ -81,7 +88,7 @@ final class HomeMoves {
                 .toList();
         return Futures.each(
                         shards.stream().map(candidates::export).distinct().toList(),
-                        export -> leaving(owing, export, pages, waived))
+                        export -> leaving(owing, export, pages, waived, shards))
                 .thenApply(leaving -> {
                     Set<String> ids = leaving.stream()
                             .flatMap(List::stream)
@@ -92,7 +99,7 @@ final class HomeMoves {
     }
 
     private CompletableFuture<List<Obligation>> leaving(
-            Owing owing, Job.Source export, List<Page> pages, Predicate<Obligation> waived) {
+            Owing owing, Job.Source export, List<Page> pages, Predicate<Obligation> waived, Collection<Integer> shards) {
         Map<Obligation, List<Home>> open = Maps.toMap(owing.open().keySet(), owing::ownHomes);
         String source = Locations.topFolder(requireNonNull(export.path()));
         LastCopyRule rule = LastCopyRule.of(session.job, export.settings());
@@ -109,15 +116,30 @@ final class HomeMoves {
                                     && !pages.stream().allMatch(page -> home.skips(folderOf(page)))))
                     .filter(each -> rule.keepsLongEnough(each) || waived.test(each.obligation()))
                     .toList();
-            return find(owing, rule, owed)
-                    .thenCompose(homes -> notAtHome(
-                            owing,
-                            owed.stream()
-                                    .map(Owed::obligation)
-                                    .filter(each -> homes.containsKey(each.id()))
-                                    .toList(),
-                            Owing.foldersOf(source, folders)));
+            List<String> without = Owing.foldersOf(source, folders);
+            return find(owing, rule, owed).thenCompose(here -> {
+                owed.forEach(each -> stopIfUnknown(shards, each.obligation(), here.others().of(each.obligation())));
+                List<Obligation> copied = owed.stream()
+                        .map(Owed::obligation)
+                        .filter(each -> here.homes().containsKey(each.id()))
+                        .toList();
+                return notAtHome(owing, copied, without).thenApply(leaving -> {
+                    leaving.forEach(each -> stopIfUnknown(shards, each, requireNonNull(staysAtHome.get(each.id(), without))));
+                    return leaving;
+                });
+            });
         });
+    }
+
+    /** Only a waiver gets a release past a look that will never succeed. */
+    private void stopIfUnknown(Collection<Integer> shards, Obligation owed, Presence presence) {
+        if (presence instanceof Presence.Unknown unknown) {
+            var risk = new Risk(Risk.Kind.LAST_COPY, owed.job(), List.of(owed), List.of(), unknown.refusal(owed));
+            Waivers waivers = session.state().custody().waivers();
+            shards.stream()
+                    .filter(shard -> !waivers.cover(candidates.certificate(shard), risk))
+                    .forEach(shard -> candidates.waiver.add(shard, risk));
+        }
     }
 
     /** The deepest folder that holds all of a page's files. */
@@ -143,17 +165,17 @@ final class HomeMoves {
                 .distinct()
                 .filter(folder -> own.stream().noneMatch(home -> Locations.overlap(home, folder)));
         var proofs = owing.provedApart(
-                session, unknown, Stream.concat(without.stream(), left).toList(), _ -> true);
+                session, unknown, Stream.concat(without.stream(), left).toList(), List.of(), _ -> true);
         return (unknown.isEmpty() ? proofs : candidates.dossier.askingStores(proofs)).thenApply(proved -> {
-            unknown.forEach(each -> staysAtHome.put(each.id(), without, proved.contains(each.id())));
+            unknown.forEach(each -> staysAtHome.put(each.id(), without, proved.of(each)));
             return copied.stream()
-                    .filter(each -> !requireNonNull(staysAtHome.get(each.id(), without)))
+                    .filter(each -> !(staysAtHome.get(each.id(), without) instanceof Presence.Found))
                     .toList();
         });
     }
 
     /** Looks for obligations in the job's archive, and completes with the homes of all that have been found there. */
-    CompletableFuture<Map<String, Home>> find(Owing owing, LastCopyRule rule, List<Owed> owed) {
+    CompletableFuture<HomeProofs.NewHomes> find(Owing owing, LastCopyRule rule, List<Owed> owed) {
         Home archive = session.state().home(null);
         Map<Home, List<Obligation>> byHome = owed.stream()
                 .filter(each -> searched.add(each.obligation().id()))
@@ -164,7 +186,10 @@ final class HomeMoves {
         byHome.forEach((home, obligations) -> searches = searches.thenCompose(done -> candidates
                 .dossier
                 .askingStores(owing.provedAt(session, home, obligations))
-                .thenAccept(found::putAll)));
-        return searches.thenApply(done -> found);
+                .thenAccept(here -> {
+found.putAll(here.homes());
+notFound.putAll(here.others().byId());
+})));
+        return searches.thenApply(done -> new HomeProofs.NewHomes(found, new HomeProofs.AtHomes(notFound)));
     }
 }

@@ -1,5 +1,8 @@
 package shardproof.control.custody.release;
 
+import java.util.Collection;
+import shardproof.control.custody.proof.HomeProofs;
+import shardproof.rules.custody.Presence;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -203,7 +206,7 @@ final class LastCopyStep {
                 .askingStores(new ServedHomes(candidates, shards)
                         .provedApart(owing, asking, without, _ -> !candidates.request.certificateOnly()))
                 .thenCompose(found -> {
-                    Set<String> proved = found.lasting();
+                    Set<String> proved = Set.copyOf(found.lasting());
                     foundAtHome.addAll(proved);
                     // Files may always have lacked an optional column, or have another unit by now. Then the new
                     // archive has all that was owed.
@@ -212,15 +215,15 @@ final class LastCopyStep {
                             .flatMap(alike -> unproved(alike, proved).stream().map(alike::each))
                             .toList();
                     return moves.find(owing, rule, copied)
-                            .thenApply(moved -> new AtHomes(Sets.union(proved, moved.keySet()), found.fleeting()));
+                            .thenApply(moved -> withCopies(found, copied, moved));
                 })
                 .thenAccept(found -> {
-                    candidates.dossier.note(
-                            asking.stream()
-                                    .filter(owed -> found.lasting().contains(owed.id()))
-                                    .toList(),
-                            Grounds::read,
-                            Clearance.setOf(shards));
+                    BitSet apart = Clearance.setOf(shards);
+                    for (Obligation owed : asking) {
+                        if (found.of(owed) instanceof Presence.Found proof) {
+                            candidates.dossier.note(List.of(owed), proof.byVersions() ? Grounds::unchanged : Grounds::read, apart);
+                        }
+                    }
                     IdentityHashMap<Alike, List<Obligation>> unproved = new IdentityHashMap<>();
                     questions.forEach(question -> question.open()
                             .forEach(alike -> putAtRisk(
@@ -232,7 +235,20 @@ final class LastCopyStep {
                 });
     }
 
-    private static List<Obligation> unproved(Alike alike, Set<String> proved) {
+    /** Adds what the job's own archive has shown of the obligations that it may hold. */
+    private static AtHomes withCopies(AtHomes atHomes, List<Owed> copied, HomeProofs.NewHomes here) {
+        Map<String, Presence> all = new HashMap<>(atHomes.byId());
+        for (Obligation owed : Lists.transform(copied, Owed::obligation)) {
+            if (here.homes().containsKey(owed.id())) {
+                all.put(owed.id(), new Presence.Found(false));
+            } else if (here.others().of(owed) instanceof Presence.Unknown unknown) {
+                all.put(owed.id(), unknown);
+            }
+        }
+        return new AtHomes(all);
+    }
+
+private static List<Obligation> unproved(Alike alike, Set<String> proved) {
         return alike.all().stream().filter(owed -> !proved.contains(owed.id())).toList();
     }
 
@@ -242,8 +258,9 @@ final class LastCopyStep {
         if (named == null) {
             return;
         }
-        Refusal fleeting = found.fleeting().get(named.id());
-        Refusal plain = question.rule().refusal(alike.each(named), fleeting == null ? null : fleeting.reason());
+        String fleeting = found.of(named) instanceof Presence.Absent absent ? absent.fleeting() : null;
+        Refusal plain = question.rule().refusal(alike.each(named), fleeting);
+        Collection<Obligation> atRisk = Collections2.filter(unproved, question.concerns()::test);
         String doubt = owing.doubtOf(named)
                 .map(act -> ". Audit that job first: " + act.finding())
                 .orElse("");
@@ -255,9 +272,8 @@ final class LastCopyStep {
                 question.shard(),
                 new Risk(
                         Risk.Kind.LAST_COPY,
-                        named.job(),
-                        Collections2.filter(unproved, question.concerns()::test),
+                        named.job(), atRisk,
                         question.rule().lostColumns(alike.first()),
-                        found.callToRepeat(named).orElseGet(() -> plain.withReason(move + plain.reason() + doubt))));
+                        found.unknownAmong(atRisk).orElseGet(() -> plain.withReason(move + plain.reason() + doubt))));
     }
 }

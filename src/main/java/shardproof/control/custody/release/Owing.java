@@ -134,14 +134,14 @@ public final class Owing {
      */
     public CompletableFuture<Set<String>> provedApart(
             Session session, Collection<Obligation> owed, List<String> folders, Predicate<Obligation> relied) {
-        return provedApartIfSeen(session, owed, folders, relied).thenApply(proved -> proved.orElse(Set.of()));
+        return provedApartIfSeen(session, owed, folders, relied).thenApply(proved -> proved.orElse(HomeProofs.AtHomes.NONE).lasting());
     }
 
     /** The same, but absent if a home lacks that look. */
-    public CompletableFuture<Optional<Set<String>>> provedApartIfSeen(
+    public CompletableFuture<Optional<HomeProofs.AtHomes>> provedApartIfSeen(
             Session session, Collection<Obligation> owed, List<String> folders, Predicate<Obligation> relied) {
         return provedApart(session, owed, folders, List.of(), relied)
-                .thenApply(found -> Optional.of(found.lasting()))
+                .thenApply(Optional::of)
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof UnavailableException
                         ? completedFuture(Optional.empty())
                         : CompletableFuture.failedFuture(failure));
@@ -171,12 +171,12 @@ public final class Owing {
     }
 
     /** The new homes of those obligations that are proved in another archive now, without covered files. */
-    CompletableFuture<Map<String, Home>> provedAt(Session session, Home archive, Collection<Obligation> owed) {
+    CompletableFuture<HomeProofs.NewHomes> provedAt(Session session, Home archive, Collection<Obligation> owed) {
         return TaskFailures.ifLost(
                 coveredPages(session, List.of(archive.folder()))
                         .thenCompose(covered -> proofs(session, new ProofTask.Without(List.of(), covered), owed))
                         .thenCompose(proofs -> proofs.provedAt(archive, owed)),
-                () -> completedFuture(Map.of()));
+                () -> completedFuture(new HomeProofs.NewHomes(Map.of(), HomeProofs.AtHomes.NONE)));
     }
 
     /** Those of the homes' top folders that overlap {@code folder}, by their names or by where they really lie. */

@@ -1,5 +1,6 @@
 package shardproof.control.custody.release;
 
+import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -61,7 +62,7 @@ record ServedHomes(Candidates candidates, List<Integer> shards) {
                 .thenCombine(
                         lostInto(owing, owed),
                         (found, lost) ->
-                                new HomeProofs.AtHomes(Sets.difference(found.lasting(), lost), found.fleeting()));
+                                new HomeProofs.AtHomes(Maps.filterKeys(found.byId(), id -> !lost.contains(id))));
     }
 
     /** The ids of the obligations with an accepted loss whose own files are among these sources. Their homes lack what those hold. */

@@ -115,7 +115,7 @@ final class SharedCopyStep {
                                 job,
                                 owed,
                                 Column.names(session.job.columns()),
-                                found.callToRepeat(owed.getFirst())
+                                found.unknownAmong(owed)
                                         .orElseGet(() -> SharedCopyRule.ofUnproved(owed.getFirst())))));
     }
 

@@ -216,7 +216,7 @@ public final class RepairAdvice {
                             if (proved.isEmpty() && apart.contains(owed)) {
                                 return Safety.UNSEEN;
                             }
-                            if (proved.isPresent() && proved.get().contains(owed.id())) {
+                            if (proved.isPresent() && proved.get().lasting().contains(owed.id())) {
                                 return Safety.APART;
                             }
                             return sharing.contains(owed.home().folder()) ? Safety.SHARED : Safety.UNPROVED;

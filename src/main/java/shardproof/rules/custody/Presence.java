@@ -1,0 +1,33 @@
+package shardproof.rules.custody;
+
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
+
+/** What a look for an obligation's rows has shown. Only {@link Found} helps a permission, and only {@link Absent} may advise giving rows up. */
+public sealed interface Presence {
+    Presence ABSENT = new Absent(null);
+
+    /** @param byVersions whether the files of the last proof were only listed, and not read */
+    record Found(boolean byVersions) implements Presence {}
+
+    /** @param fleeting if the rows are there now, why they may not last for as long as they are owed */
+    record Absent(@Nullable String fleeting) implements Presence {}
+
+    /** The look has failed, and says nothing of the rows. */
+    record Unknown(String folder, Refusal cause) implements Presence {
+        public Refusal refusal(Obligation owed) {
+            boolean changed = cause.code() == Code.FILE_CHANGED || cause.code() == Code.TRY_AGAIN;
+            return new Refusal(
+                    changed ? Code.TRY_AGAIN : cause.code(),
+                    "the rows of %s could not be looked for at %s (%s); %s"
+                            .formatted(
+                                    ObligationText.describe(owed),
+                                    folder,
+                                    cause.reason(),
+                                    changed
+                                            ? "try again"
+                                            : "try again once that is mended, or verify that job where its archive now lies"));
+        }
+    }
+}
