@@ -1,11 +1,11 @@
 package shardproof.task;
 
-import org.jspecify.annotations.Nullable;
-import shardproof.common.Refusal;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Refusal;
 import shardproof.job.SourceTraits;
 import shardproof.reconcile.Digest;
 import shardproof.store.PathRange;
@@ -31,7 +31,11 @@ public sealed interface CustodyResult extends Result {
 
     /** The first few files that were recognized, and whether every file that was looked for has been. A {@link CustodyTask.Remains} also tells the shards that lack none, or why it could not list an archive. */
     @JsonTypeName("recognized")
-    record Recognized(List<String> paths, boolean all, Set<Integer> wholeShards, @Nullable Refusal unseen) implements CustodyResult {
+    record Recognized(
+            List<String> paths,
+            boolean all,
+            Set<Integer> wholeShards,
+            @Nullable Refusal unseen) implements CustodyResult {
         public Recognized(List<String> paths, boolean all, Set<Integer> wholeShards) {
             this(paths, all, wholeShards, null);
         }

@@ -1,7 +1,5 @@
 package shardproof.task;
 
-import org.jspecify.annotations.Nullable;
-import shardproof.common.Refusal;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
@@ -13,6 +11,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Refusal;
 import shardproof.manifest.Page;
 import shardproof.reconcile.Digest;
 
@@ -26,7 +26,13 @@ import shardproof.reconcile.Digest;
  * @param unseen why some files could not be listed or read. The other files may give a digest all the same.
  */
 @JsonTypeName("proof-sums")
-public record ProofSums(Map<Integer, Digest> rows, Set<Integer> misplaced, List<Page> pages, SelectedSums erased, @Nullable Refusal unseen) implements Result {
+public record ProofSums(
+        Map<Integer, Digest> rows,
+        Set<Integer> misplaced,
+        List<Page> pages,
+        SelectedSums erased,
+        @Nullable Refusal unseen)
+        implements Result {
     public static final ProofSums NONE = new ProofSums(Map.of(), Set.of(), List.of());
 
     public ProofSums {
@@ -69,7 +75,10 @@ public record ProofSums(Map<Integer, Digest> rows, Set<Integer> misplaced, List<
                 misplaced,
                 pages,
                 SelectedSums.of(parts.stream().map(ProofSums::erased).toList()),
-parts.stream().flatMap(part -> Stream.ofNullable(part.unseen)).findFirst().orElse(null));
+                parts.stream()
+                        .flatMap(part -> Stream.ofNullable(part.unseen))
+                        .findFirst()
+                        .orElse(null));
     }
 
     public Digest rowsOf(int shard) {

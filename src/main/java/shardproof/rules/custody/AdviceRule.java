@@ -73,7 +73,9 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
         /** Nothing does: its rows are not found at its home. */
         UNPROVED,
         /** Nothing does: some home has been looked at by only one worker, which may be reaching an older copy. */
-        UNSEEN
+        UNSEEN,
+        /** Nothing does: its home could not be listed or read. */
+        UNREACHED
     }
 
     public record Near(Obligation obligation, Safety safety) {
@@ -127,7 +129,8 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
         boolean extra = offences.hasExtraRows();
         Near released = first(each -> each.isRelease()
                 && (each.safety() == Safety.SHARED
-                        || ((each.safety() == Safety.UNPROVED || each.safety() == Safety.UNSEEN)
+                        || (EnumSet.of(Safety.UNPROVED, Safety.UNSEEN, Safety.UNREACHED)
+                                        .contains(each.safety())
                                 && isAlike(job, each.obligation().terms()))));
         if (released != null && extra) {
             return new Judge.Ruling(Verdict.REFUSED, Code.RELEASED_ROWS_AT_RISK, refusal(released));
@@ -247,7 +250,10 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
         if (unsafe != null) {
             return "the rows of " + ObligationText.describe(unsafe.obligation()) + " are not proved anywhere else"
                     + (unsafe.safety() == Safety.UNSEEN ? ", since only one worker has looked for them" : "")
-                    + (unsafe.isRelease() ? "" : " (if nothing was deleted on it, `withdraw` ends it)");
+                    + (unsafe.safety() == Safety.UNREACHED ? ", since their archive could not be read" : "")
+                    + (unsafe.isRelease() || unsafe.safety() == Safety.UNREACHED
+                            ? ""
+                            : " (if nothing was deleted on it, `withdraw` ends it)");
         }
         if (job.sources().stream().anyMatch(Job.Source::readsDatabase)) {
             return "a database may be a replica that lags, or may have had rows deleted";
@@ -278,6 +284,10 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
                     + ", but only one worker has looked for them, so verify again with a second worker, or with "
                     + Assumption.ONE_STORE + " in the archive's `assume` of the job " + owed.job()
                     + " if no replica or cache answers for its store";
+        } else if (released.safety() == Safety.UNREACHED) {
+            cure = "Those rows may be safe at " + owed.home().folder()
+                    + ", which could not be read, so verify again once it can be, or verify the job " + owed.job()
+                    + " where its archive now lies";
         } else if (owed.job().equals(job.name())) {
             cure = owed.shard() < job.shardCount()
                     ? restoreTheSource(job.sources().get(owed.shard()))

@@ -2,7 +2,6 @@ package shardproof.rules.custody;
 
 import java.util.Collection;
 import java.util.List;
-import shardproof.common.Code;
 import shardproof.common.Refusal;
 
 /**

@@ -1,6 +1,5 @@
 package shardproof.worker.custody;
 
-import java.util.concurrent.atomic.AtomicReference;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -14,13 +13,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.format.FileFault;
@@ -103,7 +102,8 @@ public record ProofRunner(TaskContext context, TaskStores stores, InputReader re
             inRange = list(archive, task);
         } catch (IOException e) {
             // What stops this listing, such as a table's log, speaks against the files of the other ranges too.
-            return (task.range().equals(PathRange.ALL) ? ProofSums.NONE : ProofSums.against(task.shards())).missing(FailedLooks.of(e));
+            return (task.range().equals(PathRange.ALL) ? ProofSums.NONE : ProofSums.against(task.shards()))
+                    .missing(FailedLooks.of(e));
         }
         Map<StoredFile, Split> splits = Maps.uniqueIndex(inRange, Split::identity);
         List<StoredFile> listed = List.copyOf(splits.keySet());
@@ -120,7 +120,7 @@ public record ProofRunner(TaskContext context, TaskStores stores, InputReader re
         var known = new KnownFiles(context, manifests(), task, files);
         InputReader.Witness witness = witness(known);
         long[] twins = marksOf(task.without().twins());
-var unseen = new AtomicReference<@Nullable Refusal>();
+        var unseen = new AtomicReference<@Nullable Refusal>();
         try (var rows = new PickedRows(context, task.layout(), task.pick().reading(), task.shards());
                 var erased = new SelectedRows(
                         context,
@@ -142,10 +142,10 @@ var unseen = new AtomicReference<@Nullable Refusal>();
             KeyShares.forEach(task.pick().keys(), context, stores, keys -> {
                 reader.forEachConfirmed(unread, StoredFile::physical, witness, (file, fetched) -> {
                     Split split = requireNonNull(splits.get(file));
-if (fetched.failure() != null) {
-unseen.compareAndSet(null, FailedLooks.of(fetched.failure()));
-}
-try {
+                    if (fetched.failure() != null) {
+                        unseen.compareAndSet(null, FailedLooks.of(fetched.failure()));
+                    }
+                    try {
                         if (fetched.failure() == null && Arrays.binarySearch(twins, markOf(fetched.sha256())) < 0) {
                             Function<FileRole.Data, RowSource> open = role -> input.open(split, role, fetched::content);
                             var role = (FileRole.Data) input.roleOf(split);
@@ -156,7 +156,7 @@ try {
                         }
                     } catch (FileBlocks.Failure failure) {
                         unseen.compareAndSet(null, FailedLooks.of(failure.refusal));
-witness.tell(failure.refusal);
+                        witness.tell(failure.refusal);
                     } catch (FileFault fault) {
                         // Any other fault may come from this reading, which need not be that of the file's job.
                         if (fault.code() == Code.FILE_DAMAGED) {
@@ -213,15 +213,14 @@ witness.tell(failure.refusal);
             throw FailedLooks.elsewhere(folder);
         }
         return archive.select(
-                    task.range(),
-                    Lists.transform(
-                            task.known().catalog(), segment -> segment.span().last()),
-                    split -> Optional.of(split)
-                            .filter(_ -> Math.floorMod(split.file().path().hashCode(), task.parts()) == task.part()
-                                    && task.without().folders().stream()
-                                            .noneMatch(split.file().path()::startsWith)
-                                    && input.roleOf(split) instanceof FileRole.Data));
-        
+                task.range(),
+                Lists.transform(
+                        task.known().catalog(), segment -> segment.span().last()),
+                split -> Optional.of(split)
+                        .filter(_ -> Math.floorMod(split.file().path().hashCode(), task.parts()) == task.part()
+                                && task.without().folders().stream()
+                                        .noneMatch(split.file().path()::startsWith)
+                                && input.roleOf(split) instanceof FileRole.Data));
     }
 
     Predicate<StoredFile> picked(ProofTask.Pick pick, List<Integer> shards, List<StoredFile> candidates)

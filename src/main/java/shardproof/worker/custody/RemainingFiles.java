@@ -1,6 +1,5 @@
 package shardproof.worker.custody;
 
-import shardproof.input.InputException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedListMultimap;
@@ -21,9 +20,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import org.slf4j.LoggerFactory;
-import shardproof.common.Code;
-import shardproof.common.Refusal;
+import shardproof.input.InputException;
 import shardproof.manifest.FileEntry;
 import shardproof.manifest.Page;
 import shardproof.manifest.PageCuts;
@@ -130,7 +127,7 @@ record RemainingFiles(TaskContext context, Manifests manifests) {
     }
 
     /** The shards of which a file is not listed. */
-private Set<Integer> lacking(CustodyTask.Remains task, Wanted wanted) throws IOException {
+    private Set<Integer> lacking(CustodyTask.Remains task, Wanted wanted) throws IOException {
         Map<Set<Integer>, long[]> byShards = new HashMap<>();
         wanted.marks.forEach((shards, each) -> byShards.put(shards, each.build().toArray()));
         wanted.marks.clear();
@@ -152,7 +149,7 @@ private Set<Integer> lacking(CustodyTask.Remains task, Wanted wanted) throws IOE
                         !Arrays.stream(each.getValue()).allMatch(mark -> found.get(Arrays.binarySearch(marks, mark))))
                 .flatMap(each -> each.getKey().stream())
                 .collect(Collectors.toSet());
- }
+    }
 
     private void list(CustodyTask.Remains task, Wanted wanted, Consumer<StoredFile> visitor) throws IOException {
         PathRange range = wanted.mayLieOutside ? PathRange.ALL : task.range();

@@ -1,6 +1,5 @@
 package shardproof.control.custody.proof;
 
-import shardproof.rules.custody.Presence;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
@@ -27,6 +26,7 @@ import shardproof.rules.StoreRule;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.Presence;
 import shardproof.store.Stores;
 import shardproof.task.ManifestResult;
 import shardproof.task.ManifestTask;
@@ -64,8 +64,8 @@ record HomeExpiry(Session session, Home home, Predicate<Obligation> relied) {
                                 .forEach(obligation -> doubts.put(
                                         obligation.id(),
                                         new Presence.Absent("the store of " + home.folder()
-                                                        + " is not known to show every lifetime, and their job does not assume "
-                                                        + Assumption.VISIBLE_EXPIRY)));
+                                                + " is not known to show every lifetime, and their job does not assume "
+                                                + Assumption.VISIBLE_EXPIRY)));
                         return Futures.done();
                     }
                     return ask(all, group.keySet().stream().anyMatch(relied))
@@ -111,7 +111,8 @@ record HomeExpiry(Session session, Home home, Predicate<Obligation> relied) {
     private Optional<Presence> doubt(ExpiryDates dates, int shard, Lifetime owed) {
         return Optional.ofNullable(dates.first().get(shard))
                 .filter(file -> !owed.allowsDeletionOn(file.day()))
-                .<Presence>map(file -> new Presence.Absent("the store will delete " + file.path() + " on " + file.day()))
+                .<Presence>map(
+                        file -> new Presence.Absent("the store will delete " + file.path() + " on " + file.day()))
                 .or(() -> dates.untold().stream().findFirst().map(this::ofSilence));
     }
 

@@ -1,6 +1,5 @@
 package shardproof.control.custody.proof;
 
-import shardproof.rules.custody.Presence;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
@@ -15,14 +14,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
-import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.listing.LaterReads;
 import shardproof.control.runtime.Futures;
@@ -44,6 +41,7 @@ import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
+import shardproof.rules.custody.Presence;
 import shardproof.rules.custody.Provable;
 import shardproof.store.Place;
 import shardproof.task.ManifestTask;
@@ -63,8 +61,8 @@ public final class HomeProofs {
     private final List<Custody> custodies;
     private final KnownDamage damage;
 
-/** By id, what the looks so far have shown. */
-private final Map<String, Presence> seen = new TreeMap<>();
+    /** By id, what the looks so far have shown. */
+    private final Map<String, Presence> seen = new TreeMap<>();
 
     private final Map<String, List<Provable>> shortened;
     private final Map<String, Home> nextHomes;
@@ -105,7 +103,9 @@ private final Map<String, Presence> seen = new TreeMap<>();
         /** The refusal for the first of these obligations whose look has failed. */
         public Optional<Refusal> unknownAmong(Collection<Obligation> obligations) {
             return obligations.stream()
-                    .flatMap(owed -> of(owed) instanceof Presence.Unknown unknown ? Stream.of(unknown.refusal(owed)) : Stream.empty())
+                    .flatMap(owed -> of(owed) instanceof Presence.Unknown unknown
+                            ? Stream.of(unknown.refusal(owed))
+                            : Stream.empty())
                     .findFirst();
         }
     }
@@ -120,18 +120,15 @@ private final Map<String, Presence> seen = new TreeMap<>();
      * @param relied those of which a deletion may destroy values. Each of their files is asked whether it will last.
      */
     public CompletableFuture<AtHomes> proved(Collection<Obligation> owed, Predicate<Obligation> relied) {
-        
+
         return Futures.each(
                         Multimaps.index(owed, Obligation::job).asMap().values(),
-                        ofJob -> prove(ofJob, relied)
-                                .thenCompose(done -> proveAtNextHome(ofJob, relied)))
+                        ofJob -> prove(ofJob, relied).thenCompose(done -> proveAtNextHome(ofJob, relied)))
                 .thenApply(done -> new AtHomes(seen));
     }
 
     /** Takes one job's homes in turn, since a proof at one spares the look at the next. */
-    private CompletableFuture<Void> prove(
-            Collection<Obligation> owed,
-            Predicate<Obligation> relied) {
+    private CompletableFuture<Void> prove(Collection<Obligation> owed, Predicate<Obligation> relied) {
         Map<Home, Map<Obligation, List<Provable>>> byHome = new LinkedHashMap<>();
         for (Obligation obligation : owed) {
             for (Provable record : atPresentHomes(obligation)) {
@@ -148,9 +145,7 @@ private final Map<String, Presence> seen = new TreeMap<>();
     }
 
     /** Takes back each proof at a home that the job has left, unless its present archive gives one too. */
-    private CompletableFuture<Void> proveAtNextHome(
-            Collection<Obligation> owed,
-            Predicate<Obligation> relied) {
+    private CompletableFuture<Void> proveAtNextHome(Collection<Obligation> owed, Predicate<Obligation> relied) {
         List<Obligation> behind = owed.stream()
                 .filter(each -> nextHomes.containsKey(each.id()) && isProved(each))
                 .toList();
@@ -179,11 +174,12 @@ private final Map<String, Presence> seen = new TreeMap<>();
 
     /** Notes whether what was found will last. */
     private CompletableFuture<Void> sort(
-            Home home,
-            Map<Obligation, HomeExpiry.Held> found,
-            Predicate<Obligation> relied) {
-        return doubts(home, found, relied).thenAccept(doubts -> found.forEach((owed, held) -> seen.put(owed.id(),
- doubts.getOrDefault(owed.id(), new Presence.Found(held.proof().way() == Prover.Way.UNCHANGED_FILES)))));
+            Home home, Map<Obligation, HomeExpiry.Held> found, Predicate<Obligation> relied) {
+        return doubts(home, found, relied)
+                .thenAccept(doubts -> found.forEach((owed, held) -> seen.put(
+                        owed.id(),
+                        doubts.getOrDefault(
+                                owed.id(), new Presence.Found(held.proof().way() == Prover.Way.UNCHANGED_FILES)))));
     }
 
     /** A home without its node. One from before pins takes the place that its job has pinned for the same archive since. */
@@ -224,7 +220,8 @@ private final Map<String, Presence> seen = new TreeMap<>();
                                                 archive.withNode(node.sha256())
                                                         .succeeding(
                                                                 each.getKey().home()))))))
-                .thenApply(stored -> new NewHomes(homes, new AtHomes(Maps.filterKeys(seen, id -> !homes.containsKey(id)))));
+                .thenApply(stored ->
+                        new NewHomes(homes, new AtHomes(Maps.filterKeys(seen, id -> !homes.containsKey(id)))));
     }
 
     /** Records that share a layout are searched together. */
@@ -262,7 +259,8 @@ private final Map<String, Presence> seen = new TreeMap<>();
                             here,
                             look,
                             group.stream().allMatch(owed -> owed.state() == Obligation.State.PROVED),
- cause -> group.forEach(owed -> seen.putIfAbsent(owed.id(), new Presence.Unknown(home.folder(), cause))));
+                            cause -> group.forEach(
+                                    owed -> seen.putIfAbsent(owed.id(), new Presence.Unknown(home.folder(), cause))));
                     var prover = new Prover(records, OpenErasures.of(custodyOf(group.getFirst()))).allowingUnbegun();
                     return (byVersions ? believed(home, group) : completedFuture(Set.<String>of()))
                             .thenCompose(ids -> prover.byUnchangedFiles(files, record -> ids.contains(record.id())))

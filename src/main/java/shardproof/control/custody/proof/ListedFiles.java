@@ -1,6 +1,5 @@
 package shardproof.control.custody.proof;
 
-import java.util.function.Consumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ContiguousSet;
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -59,7 +59,9 @@ record ListedFiles(
         List<Place> places,
         ProofTask.Without without,
         SecondLook look,
-        boolean mayUseCatalog, Consumer<Refusal> unseen) implements SearchedFiles {
+        boolean mayUseCatalog,
+        Consumer<Refusal> unseen)
+        implements SearchedFiles {
     /** One task reads about so many rows. */
     private static final long PART_ROWS = 20_000_000;
 
@@ -84,21 +86,29 @@ record ListedFiles(
         if (known.isEmpty()) {
             return completedFuture(Set.of());
         }
-        return unlessRefused(cut(known, 1)
+        return unlessRefused(
+                cut(known, 1)
                         .thenCompose(cuts -> Futures.each(
                                 cuts,
                                 cut -> look.run(
-                                        new CustodyTask.Remains(
-                                                shardsByNode, folder(), layout.profiles(), layout, places, cut.range()),
-                                        first -> !first.wholeShards().isEmpty(),
-                                        (first, second) -> new CustodyResult.Recognized(
-                                                List.of(),
-                                                first.all() && second.all(),
-                                                Set.copyOf(Sets.intersection(
-                                                        first.wholeShards(), second.wholeShards())), second.unseen())).thenApply(found -> {
-Stream.ofNullable(found.unseen()).forEach(unseen);
-return found;
-})))
+                                                new CustodyTask.Remains(
+                                                        shardsByNode,
+                                                        folder(),
+                                                        layout.profiles(),
+                                                        layout,
+                                                        places,
+                                                        cut.range()),
+                                                first -> !first.wholeShards().isEmpty(),
+                                                (first, second) -> new CustodyResult.Recognized(
+                                                        List.of(),
+                                                        first.all() && second.all(),
+                                                        Set.copyOf(Sets.intersection(
+                                                                first.wholeShards(), second.wholeShards())),
+                                                        second.unseen()))
+                                        .thenApply(found -> {
+                                            Stream.ofNullable(found.unseen()).forEach(unseen);
+                                            return found;
+                                        })))
                         .thenApply(found -> known.stream()
                                 .filter(record -> found.stream()
                                         .allMatch(range -> range.wholeShards().contains(record.shard())))
@@ -249,8 +259,8 @@ return found;
     private static ProofSums agreed(ProofSums first, ProofSums second) {
         Refusal unseen = first.unseen() != null ? first.unseen() : second.unseen();
         if (!first.rows().equals(second.rows()) || !first.misplaced().equals(second.misplaced())) {
-            throw new TaskFailedException(Result.Refused.of(
-                    Objects.requireNonNullElse(unseen, new Refusal(Code.TRY_AGAIN, "two workers find different rows"))));
+            throw new TaskFailedException(Result.Refused.of(Objects.requireNonNullElse(
+                    unseen, new Refusal(Code.TRY_AGAIN, "two workers find different rows"))));
         }
         return second.missing(unseen);
     }

@@ -90,7 +90,9 @@ record ScannedFiles(ScanStage sides, Map<Integer, ScanStage.Scans> byOwner) impl
                             job,
                             sides.session().places.of(FileRole.ARCHIVE),
                             ProofTask.Without.NOTHING,
-                            SecondLook.at(sides.session(), FileRole.ARCHIVE).waived(), false, _ -> {})
+                            SecondLook.at(sides.session(), FileRole.ARCHIVE).waived(),
+                            false,
+                            _ -> {})
                     .sum(pick, records);
         }
         List<CompletableFuture<ProofSums>> parts = new ArrayList<>();

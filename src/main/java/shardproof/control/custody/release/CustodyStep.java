@@ -1,6 +1,5 @@
 package shardproof.control.custody.release;
 
-import shardproof.control.custody.proof.KnownDamage;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -23,6 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Request;
 import shardproof.common.Refusal;
+import shardproof.control.custody.proof.KnownDamage;
 import shardproof.control.custody.proof.ScannedArchive;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.Precedence;
@@ -256,7 +256,11 @@ final class CustodyStep {
     private void clear(List<Integer> shards) {
         Map<Integer, String> certificates = Maps.toMap(shards, candidates::certificate);
         Map<Integer, Refusal> refusals = dossier.clearance()
-                .refusals(certificates, session.ledger.custodies(), Maps.toMap(shards, this::waivedFor), new KnownDamage(List.copyOf(session.ledger.states()))::mayHaveRotted);
+                .refusals(
+                        certificates,
+                        session.ledger.custodies(),
+                        Maps.toMap(shards, this::waivedFor),
+                        new KnownDamage(List.copyOf(session.ledger.states()))::mayHaveRotted);
         refusals.forEach(candidates::object);
         cleared = Sets.difference(certificates.keySet(), refusals.keySet());
     }

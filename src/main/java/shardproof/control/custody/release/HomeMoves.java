@@ -1,9 +1,5 @@
 package shardproof.control.custody.release;
 
-import java.util.HashMap;
-import shardproof.rules.custody.Risk;
-import shardproof.control.custody.proof.HomeProofs;
-import shardproof.rules.custody.Presence;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
@@ -12,6 +8,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import shardproof.control.custody.proof.HomeProofs;
 import shardproof.control.runtime.Futures;
 import shardproof.control.tasks.Session;
 import shardproof.job.Job;
@@ -32,6 +30,8 @@ import shardproof.rules.custody.Home;
 import shardproof.rules.custody.LastCopyRule;
 import shardproof.rules.custody.LastCopyRule.Owed;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.Presence;
+import shardproof.rules.custody.Risk;
 import shardproof.rules.custody.Waivers;
 
 /**
@@ -47,7 +47,7 @@ final class HomeMoves {
     private final Map<String, Home> found = new TreeMap<>();
 
     private final Map<String, Presence> notFound = new HashMap<>();
-private final Table<String, List<String>, Presence> staysAtHome = HashBasedTable.create();
+    private final Table<String, List<String>, Presence> staysAtHome = HashBasedTable.create();
 
     /** The searches so far. They run in turn, so that none repeats another's reads. */
     private CompletableFuture<?> searches = Futures.done();
@@ -61,7 +61,7 @@ private final Table<String, List<String>, Presence> staysAtHome = HashBasedTable
     void forget(Premises.Due due) {
         searched.removeAll(due.records());
         found.keySet().removeAll(due.records());
-notFound.keySet().removeAll(due.records());
+        notFound.keySet().removeAll(due.records());
         staysAtHome.rowKeySet().removeAll(Sets.union(due.records(), due.homes()));
     }
 
@@ -99,7 +99,11 @@ notFound.keySet().removeAll(due.records());
     }
 
     private CompletableFuture<List<Obligation>> leaving(
-            Owing owing, Job.Source export, List<Page> pages, Predicate<Obligation> waived, Collection<Integer> shards) {
+            Owing owing,
+            Job.Source export,
+            List<Page> pages,
+            Predicate<Obligation> waived,
+            Collection<Integer> shards) {
         Map<Obligation, List<Home>> open = Maps.toMap(owing.open().keySet(), owing::ownHomes);
         String source = Locations.topFolder(requireNonNull(export.path()));
         LastCopyRule rule = LastCopyRule.of(session.job, export.settings());
@@ -118,13 +122,15 @@ notFound.keySet().removeAll(due.records());
                     .toList();
             List<String> without = Owing.foldersOf(source, folders);
             return find(owing, rule, owed).thenCompose(here -> {
-                owed.forEach(each -> stopIfUnknown(shards, each.obligation(), here.others().of(each.obligation())));
+                owed.forEach(each ->
+                        stopIfUnknown(shards, each.obligation(), here.others().of(each.obligation())));
                 List<Obligation> copied = owed.stream()
                         .map(Owed::obligation)
                         .filter(each -> here.homes().containsKey(each.id()))
                         .toList();
                 return notAtHome(owing, copied, without).thenApply(leaving -> {
-                    leaving.forEach(each -> stopIfUnknown(shards, each, requireNonNull(staysAtHome.get(each.id(), without))));
+                    leaving.forEach(
+                            each -> stopIfUnknown(shards, each, requireNonNull(staysAtHome.get(each.id(), without))));
                     return leaving;
                 });
             });
@@ -187,9 +193,9 @@ notFound.keySet().removeAll(due.records());
                 .dossier
                 .askingStores(owing.provedAt(session, home, obligations))
                 .thenAccept(here -> {
-found.putAll(here.homes());
-notFound.putAll(here.others().byId());
-})));
+                    found.putAll(here.homes());
+                    notFound.putAll(here.others().byId());
+                })));
         return searches.thenApply(done -> new HomeProofs.NewHomes(found, new HomeProofs.AtHomes(notFound)));
     }
 }

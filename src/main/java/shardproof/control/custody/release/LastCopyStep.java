@@ -1,8 +1,5 @@
 package shardproof.control.custody.release;
 
-import java.util.Collection;
-import shardproof.control.custody.proof.HomeProofs;
-import shardproof.rules.custody.Presence;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -11,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -22,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import shardproof.common.Refusal;
+import shardproof.control.custody.proof.HomeProofs;
 import shardproof.control.custody.proof.HomeProofs.AtHomes;
 import shardproof.control.runtime.Futures;
 import shardproof.control.tasks.Session;
@@ -35,6 +34,7 @@ import shardproof.rules.custody.LastCopyRule;
 import shardproof.rules.custody.LastCopyRule.Owed;
 import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.Presence;
 import shardproof.rules.custody.Risk;
 import shardproof.task.CustodyResult;
 import shardproof.task.CustodyTask;
@@ -214,14 +214,14 @@ final class LastCopyStep {
                             .filter(alike -> rule.mayHoldCopy(alike.first()))
                             .flatMap(alike -> unproved(alike, proved).stream().map(alike::each))
                             .toList();
-                    return moves.find(owing, rule, copied)
-                            .thenApply(moved -> withCopies(found, copied, moved));
+                    return moves.find(owing, rule, copied).thenApply(moved -> withCopies(found, copied, moved));
                 })
                 .thenAccept(found -> {
                     BitSet apart = Clearance.setOf(shards);
                     for (Obligation owed : asking) {
                         if (found.of(owed) instanceof Presence.Found proof) {
-                            candidates.dossier.note(List.of(owed), proof.byVersions() ? Grounds::unchanged : Grounds::read, apart);
+                            candidates.dossier.note(
+                                    List.of(owed), proof.byVersions() ? Grounds::unchanged : Grounds::read, apart);
                         }
                     }
                     IdentityHashMap<Alike, List<Obligation>> unproved = new IdentityHashMap<>();
@@ -248,7 +248,7 @@ final class LastCopyStep {
         return new AtHomes(all);
     }
 
-private static List<Obligation> unproved(Alike alike, Set<String> proved) {
+    private static List<Obligation> unproved(Alike alike, Set<String> proved) {
         return alike.all().stream().filter(owed -> !proved.contains(owed.id())).toList();
     }
 
@@ -272,7 +272,8 @@ private static List<Obligation> unproved(Alike alike, Set<String> proved) {
                 question.shard(),
                 new Risk(
                         Risk.Kind.LAST_COPY,
-                        named.job(), atRisk,
+                        named.job(),
+                        atRisk,
                         question.rule().lostColumns(alike.first()),
                         found.unknownAmong(atRisk).orElseGet(() -> plain.withReason(move + plain.reason() + doubt))));
     }

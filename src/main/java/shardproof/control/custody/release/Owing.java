@@ -134,7 +134,8 @@ public final class Owing {
      */
     public CompletableFuture<Set<String>> provedApart(
             Session session, Collection<Obligation> owed, List<String> folders, Predicate<Obligation> relied) {
-        return provedApartIfSeen(session, owed, folders, relied).thenApply(proved -> proved.orElse(HomeProofs.AtHomes.NONE).lasting());
+        return provedApartIfSeen(session, owed, folders, relied)
+                .thenApply(proved -> proved.orElse(HomeProofs.AtHomes.NONE).lasting());
     }
 
     /** The same, but absent if a home lacks that look. */

@@ -1,10 +1,9 @@
 package shardproof.control.custody.release;
 
-import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Sets;
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

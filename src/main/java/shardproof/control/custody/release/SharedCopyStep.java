@@ -115,8 +115,7 @@ final class SharedCopyStep {
                                 job,
                                 owed,
                                 Column.names(session.job.columns()),
-                                found.unknownAmong(owed)
-                                        .orElseGet(() -> SharedCopyRule.ofUnproved(owed.getFirst())))));
+                                found.unknownAmong(owed).orElseGet(() -> SharedCopyRule.ofUnproved(owed.getFirst())))));
     }
 
     /** The {@link LastCopyStep} has every other obligation proved at its home. */

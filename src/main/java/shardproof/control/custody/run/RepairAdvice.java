@@ -44,6 +44,7 @@ import shardproof.rules.custody.AdviceRule.Near;
 import shardproof.rules.custody.AdviceRule.Safety;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.Presence;
 import shardproof.rules.custody.Scopes;
 import shardproof.task.CustodyTask;
 import shardproof.task.ManifestTask;
@@ -216,8 +217,13 @@ public final class RepairAdvice {
                             if (proved.isEmpty() && apart.contains(owed)) {
                                 return Safety.UNSEEN;
                             }
-                            if (proved.isPresent() && proved.get().lasting().contains(owed.id())) {
+                            Presence presence =
+                                    proved.map(found -> found.of(owed)).orElse(Presence.ABSENT);
+                            if (presence instanceof Presence.Found) {
                                 return Safety.APART;
+                            }
+                            if (presence instanceof Presence.Unknown) {
+                                return Safety.UNREACHED;
                             }
                             return sharing.contains(owed.home().folder()) ? Safety.SHARED : Safety.UNPROVED;
                         }));

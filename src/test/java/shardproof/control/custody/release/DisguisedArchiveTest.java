@@ -176,7 +176,8 @@ class DisguisedArchiveTest extends OnSite {
         // again.
         site.move("state/work/scratch", "away");
         Files.createDirectories(site.path("state/work/scratch"));
-        assertThat(site.fetch(0).code()).isEqualTo(sound ? null : Code.RELEASED_ROWS_AT_RISK);
+        Code refused = fault.equals("unreadable") ? Code.FILE_UNREADABLE : Code.RELEASED_ROWS_AT_RISK;
+        assertThat(site.fetch(0).code()).isEqualTo(sound ? null : refused);
         site.delete("state/work/scratch");
         site.move("away", "state/work/scratch");
 

@@ -1,6 +1,5 @@
 package shardproof.control.custody.release;
 
-import shardproof.api.ShardStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -11,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Reply;
 import shardproof.api.Request;
+import shardproof.api.ShardStatus;
 import shardproof.api.UnavailableException;
 import shardproof.common.Code;
 import shardproof.control.OnSite;
@@ -43,7 +43,8 @@ class FailedLooksTest extends OnSite {
 
         assertThat(outage).hasMessageContaining("InvalidAccessKeyId").hasMessageNotContainingAny(ADVICE);
         var certify = new Request.Check(site.job(), List.of(new Request.Claim(0, null, null)), false, true);
-        Reply.Checked waived = site.call(certify.withWaiver("gone for good", ShownRisks.in(String.valueOf(outage.getMessage()))));
+        Reply.Checked waived =
+                site.call(certify.withWaiver("gone for good", ShownRisks.in(String.valueOf(outage.getMessage()))));
         assertThat(waived.outcomes().getFirst().refusal()).isNull();
     }
 
@@ -91,7 +92,8 @@ class FailedLooksTest extends OnSite {
             site.store.once(Moment.BEFORE_LISTING, "/cold/", 1, () -> {
                 throw new IOException("403 AccessDenied");
             });
-            assertThat(catchThrowableOfType(UnavailableException.class, () -> site.release(0, null))).isNotNull();
+            assertThat(catchThrowableOfType(UnavailableException.class, () -> site.release(0, null)))
+                    .isNotNull();
         }
 
         assertThat(site.release(0, null).code()).isNull();

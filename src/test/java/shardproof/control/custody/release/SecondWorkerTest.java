@@ -288,7 +288,7 @@ class SecondWorkerTest extends OnNodes {
 
         sound.hides = path -> path.endsWith(Site.archive(4));
         for (int turn = 0; turn < 4; turn++) {
-            assertThat(site.check(0, null).code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+            assertThat(site.check(0, null).code()).isEqualTo(Code.TRY_AGAIN);
         }
         dismissWorkers();
         join("odd", odd);
