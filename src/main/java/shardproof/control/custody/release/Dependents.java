@@ -54,7 +54,7 @@ record Dependents(Session session) {
         return Futures.inTurn(
                         List.copyOf(byArchive.keySet()),
                         archive -> owing.provedAt(session, archive, byArchive.get(archive))
-                                .thenAccept(found -> found.forEach(homes::putIfAbsent)))
+                                .thenAccept(found -> found.homes().forEach(homes::putIfAbsent)))
                 .thenCompose(searched -> {
                     behind.stream()
                             .filter(owed -> copies.hasMigrated(owed) != homes.containsKey(owed.id()))
