@@ -8,12 +8,15 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,7 @@ import shardproof.rules.PlaceRule;
 import shardproof.rules.StoreRule;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.Overlap;
 import shardproof.rules.custody.Risk;
 import shardproof.task.MirroredFolders;
 import shardproof.task.ProbeResult;
@@ -44,9 +48,9 @@ import shardproof.task.ProbeTask;
 final class ReplicaStep {
     private final Candidates candidates;
     private final Session session;
-    private final Set<MirroredFolders> pairs = new LinkedHashSet<>();
-    private final Set<MirroredFolders> clearedPairs = new LinkedHashSet<>();
-    private final Map<String, String> profiles = new HashMap<>();
+
+    /** By the profiles of their sources and archives, since one path may lead to two stores. */
+    private final Map<List<String>, Probe> probes = new LinkedHashMap<>();
 
     /** By a source's folder, the obligations that let it be deleted. */
     private final SetMultimap<String, Obligation> clearedBy = LinkedHashMultimap.create();
@@ -55,6 +59,15 @@ final class ReplicaStep {
 
     /** A path pattern of any job, with the second look that it needs. */
     private record Folder(String path, SideSettings settings, Supplier<SecondLook> look) {}
+
+    /** See {@link ProbeTask.FindReplicas}. */
+    private record Probe(Set<MirroredFolders> pairs, Set<MirroredFolders> cleared, Map<String, String> profiles) {
+        void reach(String folder, @Nullable String profile) {
+            if (profile != null) {
+                profiles.put(folder, profile);
+            }
+        }
+    }
 
     ReplicaStep(Candidates candidates) {
         this.candidates = candidates;
@@ -75,10 +88,10 @@ final class ReplicaStep {
                         job.sources().get(shard).settings(),
                         () -> SecondLook.at(session, shard)))
                 .toList();
-        sources.stream().filter(source -> source.look().get().isNeeded()).forEach(source -> add(pairs, source, own));
+        sources.stream().filter(source -> source.look().get().isNeeded()).forEach(source -> add(Probe::pairs, source, own));
         for (Obligation owed : Collections2.filter(covering, Obligation::covers)) {
             sourceOf(owed).ifPresent(source -> {
-                add(clearedPairs, source, own);
+                add(Probe::cleared, source, own);
                 MirroredFolders.of(source.path(), own.path()).ifPresent(pair -> clearedBy.put(pair.source(), owed));
             });
         }
@@ -86,16 +99,27 @@ final class ReplicaStep {
                 .flatMap(List::stream)
                 .map(home -> home.withNode(null))
                 .distinct()
-                .filter(home -> !home.path().equals(job.archivePath()))
+                .filter(home -> !isOwnArchive(home))
                 .map(home -> recorded(home.path(), home.settings(), home.place()))
-                .forEach(home -> sources.forEach(source -> add(pairs, source, home)));
-        if (pairs.isEmpty() && clearedPairs.isEmpty()) {
-            return Futures.done();
-        }
+                .forEach(home -> sources.forEach(source -> add(Probe::pairs, source, home)));
+        return Futures.each(probes.values(), this::ask);
+    }
+
+    /** A home without a place is the job's own only through the same profile. */
+    private boolean isOwnArchive(Home home) {
+        Home own = candidates.before.archive();
+        Overlap overlap = Overlap.of(home.side(), own.side());
+        return home.path().equals(own.path())
+                && (overlap.isWithin()
+                        || (overlap == Overlap.UNKNOWN
+                                && Objects.equals(home.settings().profile(), own.settings().profile())));
+    }
+
+    private CompletableFuture<Void> ask(Probe probe) {
         return candidates
                 .dossier
                 .askingStores(look.run(
-                        new ProbeTask.FindReplicas(List.copyOf(pairs), List.copyOf(clearedPairs), profiles),
+                        new ProbeTask.FindReplicas(List.copyOf(probe.pairs()), List.copyOf(probe.cleared()), probe.profiles()),
                         first -> first.danger() == null,
                         (first, second) -> new ProbeResult.Replicas(
                                 second.danger(),
@@ -150,20 +174,19 @@ final class ReplicaStep {
     }
 
     /** An older copy of either folder can hide the danger, since an empty one ends the search. */
-    private void add(Set<MirroredFolders> asked, Folder source, Folder archive) {
+    private void add(Function<Probe, Set<MirroredFolders>> asked, Folder source, Folder archive) {
         MirroredFolders.of(source.path(), archive.path()).ifPresent(pair -> {
-            asked.add(pair);
+            Probe probe = probes.computeIfAbsent(
+                    Stream.of(source, archive)
+                            .map(folder -> Objects.requireNonNullElse(folder.settings().profile(), ""))
+                            .toList(),
+                    _ -> new Probe(new LinkedHashSet<>(), new LinkedHashSet<>(), new HashMap<>()));
+            asked.apply(probe).add(pair);
             for (Folder folder : List.of(source, archive)) {
                 look = look.isNeeded() ? look : folder.look().get();
             }
-            reach(pair.source(), source.settings().profile());
-            reach(pair.archive(), archive.settings().profile());
+            probe.reach(pair.source(), source.settings().profile());
+            probe.reach(pair.archive(), archive.settings().profile());
         });
-    }
-
-    private void reach(String folder, @Nullable String profile) {
-        if (profile != null) {
-            profiles.put(folder, profile);
-        }
     }
 }

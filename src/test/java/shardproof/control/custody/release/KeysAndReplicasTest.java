@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -642,6 +643,37 @@ class KeysAndReplicasTest {
 
         rulesOfSource = NO_RULES;
         assertRefused(sourceFirst ? ofReplica : ofSource, null);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsAGateWhoseOwnArchiveHasTheReplicasPathInAnotherStore(boolean isReplica) throws IOException {
+        var west = new Bucket();
+        west.objects().put("export/1.parquet", row(1));
+        try (var second = new LoopbackS3(
+                ServerSocketFactory.getDefault(),
+                1,
+                request -> request.query().containsKey("replication") ? NO_RULES : west.answer(request))) {
+            Map<String, String> environment = new HashMap<>(server.environment("http://127.0.0.1"));
+            String endpoint = environment.remove("AWS_ENDPOINT_URL");
+            String profile = "[%s]\nregion=us-east-1\nendpoint_url=%s\naws_access_key_id=id\naws_secret_access_key=secret\n";
+            Path config = Files.writeString(
+                    folder.resolve("aws"),
+                    profile.formatted("default", endpoint)
+                            + profile.formatted("profile west", "http://127.0.0.1:" + second.port()));
+            environment.put("AWS_CONFIG_FILE", config.toString());
+            service.close();
+            service = LocalService.open(folder.resolve("two stores"), Stores.open(environment), 2);
+            put("src/export/1", row(1));
+            put("other/dump/1", row(1));
+            put("arc/export/1", isReplica ? replica(1) : row(1));
+            assertRefused(verify("replica", "other/dump/", "arc/export/"), null);
+            rulesOfSource = Answer.error(501, "NotImplemented");
+
+            assertRefused(
+                    verify("source", "src/export/", "arc/export/", ", profile: west"),
+                    isReplica ? "holds replicas" : null);
+        }
     }
 
     /** One worker's listing has shown it empty, perhaps in an older copy, and its list may still be used. */
