@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import shardproof.api.UnavailableException;
 import shardproof.common.BadInputException;
 import shardproof.control.custody.proof.KnownDamage;
 import shardproof.control.listing.LaterReads;
@@ -54,7 +55,14 @@ record Dependents(Session session) {
         return Futures.inTurn(
                         List.copyOf(byArchive.keySet()),
                         archive -> owing.provedAt(session, archive, byArchive.get(archive))
-                                .thenAccept(found -> found.homes().forEach(homes::putIfAbsent)))
+                                .thenAccept(found -> {
+                                    found.others()
+                                            .unknownAmong(byArchive.get(archive))
+                                            .ifPresent(unknown -> {
+                                                throw new UnavailableException(unknown.reason());
+                                            });
+                                    found.homes().forEach(homes::putIfAbsent);
+                                }))
                 .thenCompose(searched -> {
                     behind.stream()
                             .filter(owed -> copies.hasMigrated(owed) != homes.containsKey(owed.id()))

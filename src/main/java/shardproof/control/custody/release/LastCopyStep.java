@@ -264,10 +264,9 @@ final class LastCopyStep {
         String doubt = owing.doubtOf(named)
                 .map(act -> ". Audit that job first: " + act.finding())
                 .orElse("");
-        String move = owing.ownHomes(named).stream()
-                .skip(1)
-                .map(next -> "the archive of the job " + named.job() + " has moved to " + next.folder() + ", and ")
-                .collect(Collectors.joining());
+        String source = Locations.topFolder(
+                requireNonNull(candidates.export(question.shard()).path()));
+        String move = owing.describeMoves(named, List.of(source));
         candidates.waiver.add(
                 question.shard(),
                 new Risk(

@@ -1,9 +1,9 @@
 package shardproof.control.custody.release;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import shardproof.control.custody.proof.HomeProofs.AtHomes;
 import shardproof.control.runtime.Futures;
 import shardproof.job.Locations;
 import shardproof.ledger.JobState;
@@ -22,6 +23,7 @@ import shardproof.rules.custody.LastCopyRule;
 import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.Presence;
 
 /**
  * The homes that another job than the obligation's has left for a new archive. The operator may delete such a copy at any time, and no
@@ -38,9 +40,8 @@ final class LeftCopies {
     /** {@code archive} is that job's present one, read under the owed names. */
     record Move(String job, Home archive) {}
 
-    /** Finds some obligations in an archive, and completes with their ids. */
     interface Search {
-        CompletableFuture<Set<String>> find(Home archive, List<Obligation> owed);
+        CompletableFuture<AtHomes> find(Home archive, List<Obligation> owed);
     }
 
     LeftCopies(Ledger ledger) {
@@ -75,6 +76,11 @@ final class LeftCopies {
                         });
     }
 
+    /** The archives in one of which migrated rows have to last. */
+    List<Home> nextHomes(Obligation owed) {
+        return hasMigrated(owed) ? Lists.transform(movesFrom(owed), Move::archive) : List.of();
+    }
+
     /** The moves that concern a deletion in these folders. */
     List<Move> movesFrom(Obligation owed, List<String> folders) {
         boolean follows = hasMigrated(owed);
@@ -86,36 +92,47 @@ final class LeftCopies {
     }
 
     /**
-     * The ids of those obligations, all proved at their homes, that a deletion in these folders may still leave in a copy that was left.
+     * Takes back the proofs of those obligations that a deletion in these folders may leave only in a copy that was left.
      *
-     * @param lasting finds those that last there without the folders
-     * @param present finds those that are there at all
+     * @param lasting looks for them in an archive without those folders, and asks whether they will last
+     * @param present looks whether they are there at all
      */
-    CompletableFuture<Set<String>> atRisk(
-            Collection<Obligation> proved, List<String> folders, Search lasting, Search present) {
+    CompletableFuture<AtHomes> review(
+            AtHomes atHomes, Collection<Obligation> owed, List<String> folders, Search lasting, Search present) {
         ListMultimap<Home, Obligation> byArchive = LinkedListMultimap.create();
-        proved.forEach(owed -> movesFrom(owed, folders).forEach(move -> byArchive.put(move.archive(), owed)));
+        owed.stream()
+                .filter(each -> atHomes.of(each) instanceof Presence.Found)
+                .forEach(each -> movesFrom(each, folders).forEach(move -> byArchive.put(move.archive(), each)));
         Set<String> safe = new HashSet<>();
-        Set<String> atRisk = new HashSet<>();
+        Map<String, Presence> missed = new HashMap<>();
+        Map<String, Presence> byId = new HashMap<>(atHomes.byId());
         return Futures.each(
                         byArchive.keySet(),
-                        archive -> lasting.find(archive, byArchive.get(archive))
-                                .thenCompose(found -> {
-                                    safe.addAll(found);
-                                    List<Obligation> others = byArchive.get(archive).stream()
-                                            .filter(owed -> !found.contains(owed.id()))
-                                            .toList();
-                                    return others.isEmpty() || !touches(folders, archive)
-                                            ? completedFuture(Set.<String>of())
-                                            : present.find(archive, others);
-                                })
-                                .thenAccept(atRisk::addAll))
+                        archive -> lasting.find(archive, byArchive.get(archive)).thenCompose(found -> {
+                            safe.addAll(found.lasting());
+                            List<Obligation> others = byArchive.get(archive).stream()
+                                    .filter(each -> !(found.of(each) instanceof Presence.Found))
+                                    .toList();
+                            others.stream()
+                                    .filter(this::hasMigrated)
+                                    .forEach(each -> missed.merge(each.id(), found.of(each), LeftCopies::lessSure));
+                            return others.isEmpty() || !touches(folders, archive)
+                                    ? Futures.done()
+                                    : present.find(archive, others)
+                                            .thenAccept(there -> others.forEach(each -> {
+                                                if (!(there.of(each) instanceof Presence.Absent)) {
+                                                    byId.put(each.id(), lessSure(found.of(each), there.of(each)));
+                                                }
+                                            }));
+                        }))
                 .thenApply(done -> {
-                    byArchive.values().stream()
-                            .filter(owed -> hasMigrated(owed) && !safe.contains(owed.id()))
-                            .forEach(owed -> atRisk.add(owed.id()));
-                    return atRisk;
+                    byId.putAll(Maps.filterKeys(missed, id -> !safe.contains(id)));
+                    return new AtHomes(byId);
                 });
+    }
+
+    private static Presence lessSure(Presence one, Presence other) {
+        return other instanceof Presence.Unknown ? other : one;
     }
 
     private static boolean touches(List<String> folders, Home archive) {

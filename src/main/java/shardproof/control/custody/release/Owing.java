@@ -3,7 +3,10 @@ package shardproof.control.custody.release;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -33,10 +36,10 @@ import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.DoubtfulAct;
 import shardproof.rules.custody.GoneRule;
 import shardproof.rules.custody.Home;
-import shardproof.rules.custody.LastCopyRule;
 import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.Presence;
 import shardproof.rules.custody.Provable;
 import shardproof.task.ProbeTask;
 import shardproof.task.ProofTask;
@@ -48,9 +51,10 @@ public final class Owing {
     private final List<Custody> custodies;
     private final Map<String, Job> jobs = new HashMap<>();
 
-    /** By the id of each open obligation that {@link MoveRule#staysBehind}, the archive that its job names now, or its {@link MoveRule#nextHome}. */
+    /** By the id of each open obligation that {@link MoveRule#staysBehind}, the archive that its job names now. */
     private final Map<String, Home> nextHomes = new HashMap<>();
 
+    private final LeftCopies leftCopies;
     private final IdentityHashMap<Custody, List<DoubtfulAct>> doubts = new IdentityHashMap<>();
 
     public Owing(Ledger ledger) {
@@ -65,25 +69,7 @@ public final class Owing {
                     .filter(MoveRule.staysBehind(state.job(), archive, custodies))
                     .forEach(owed -> nextHomes.put(owed.id(), archive));
         }
-        Map<List<?>, Optional<Home>> ofAlike = new HashMap<>();
-        for (JobState state : states) {
-            state.custody().open().stream()
-                    .filter(MoveRule.hasLeft(state.job(), custodies))
-                    .forEach(owed -> ofAlike.computeIfAbsent(
-                                    List.of(
-                                            owed.job(),
-                                            owed.terms(),
-                                            owed.home().withNode(null)),
-                                    _ -> nextHomeOfMigrated(owed, states))
-                            .ifPresent(next -> nextHomes.putIfAbsent(owed.id(), next)));
-        }
-    }
-
-    private Optional<Home> nextHomeOfMigrated(Obligation migrated, List<JobState> states) {
-        var owed = new LastCopyRule.Owed(migrated, List.of(migrated.home()), lifetime(migrated));
-        return states.stream()
-                .flatMap(other -> MoveRule.nextHome(owed, other.job(), other.home(null), other.custody()).stream())
-                .findFirst();
+        leftCopies = new LeftCopies(ledger);
     }
 
     /** Whatever their states. */
@@ -107,10 +93,23 @@ public final class Owing {
         return homes;
     }
 
-    /** Those that each have to keep the obligation's rows. */
+    /** Its home, and the archives to which its rows should have moved since. */
     List<Home> ownHomes(Obligation owed) {
-        Home next = nextHomes.get(owed.id());
-        return next == null ? List.of(owed.home()) : List.of(owed.home(), next);
+        return Streams.concat(
+                        Stream.of(owed.home()),
+                        Stream.ofNullable(nextHomes.get(owed.id())),
+                        leftCopies.nextHomes(owed).stream())
+                .toList();
+    }
+
+    /** Begins a refusal with the moves that keep the obligation's home from counting for a deletion in these folders. */
+    String describeMoves(Obligation owed, List<String> folders) {
+        return Stream.concat(
+                        Stream.ofNullable(nextHomes.get(owed.id())).map(next -> new LeftCopies.Move(owed.job(), next)),
+                        leftCopies.movesFrom(owed, folders).stream())
+                .map(move -> "the archive of the job " + move.job() + " has moved to "
+                        + move.archive().folder() + ", and ")
+                .collect(Collectors.joining());
     }
 
     Lifetime lifetime(Obligation owed) {
@@ -160,14 +159,26 @@ public final class Owing {
         }
         Map<Obligation, List<Home>> open = open();
         List<String> homes = owed.stream()
-                .flatMap(each -> open.getOrDefault(each, List.of(each.home())).stream())
+                .flatMap(each -> Stream.concat(
+                        open.getOrDefault(each, List.of(each.home())).stream(),
+                        leftCopies.movesFrom(each, folders).stream().map(LeftCopies.Move::archive)))
                 .map(Home::folder)
                 .distinct()
                 .toList();
         return TaskFailures.ifLost(
-                coveredPages(session, homes)
-                        .thenCompose(covered -> proofs(session, new ProofTask.Without(folders, covered, twins), owed))
-                        .thenCompose(proofs -> proofs.proved(owed, relied)),
+                coveredPages(session, homes).thenCompose(covered -> {
+                    var without = new ProofTask.Without(folders, covered, twins);
+                    LeftCopies.Search lasting = (next, some) -> proofs(
+                                    session,
+                                    without,
+                                    some,
+                                    Maps.toMap(Lists.transform(some, Obligation::id), _ -> next))
+                            .thenCompose(proofs -> proofs.proved(some, relied));
+                    return proofs(session, without, owed, nextHomes)
+                            .thenCompose(proofs -> proofs.proved(owed, relied))
+                            .thenCompose(found -> leftCopies.review(
+                                    found, owed, folders, lasting, (next, some) -> presentAt(session, next, some)));
+                }),
                 () -> completedFuture(HomeProofs.AtHomes.NONE));
     }
 
@@ -175,9 +186,18 @@ public final class Owing {
     CompletableFuture<HomeProofs.NewHomes> provedAt(Session session, Home archive, Collection<Obligation> owed) {
         return TaskFailures.ifLost(
                 coveredPages(session, List.of(archive.folder()))
-                        .thenCompose(covered -> proofs(session, new ProofTask.Without(List.of(), covered), owed))
+                        .thenCompose(
+                                covered -> proofs(session, new ProofTask.Without(List.of(), covered), owed, nextHomes))
                         .thenCompose(proofs -> proofs.provedAt(archive, owed)),
                 () -> completedFuture(new HomeProofs.NewHomes(Map.of(), HomeProofs.AtHomes.NONE)));
+    }
+
+    private CompletableFuture<HomeProofs.AtHomes> presentAt(Session session, Home archive, List<Obligation> owed) {
+        return provedAt(session, archive, owed).thenApply(found -> {
+            Map<String, Presence> byId = new HashMap<>(found.others().byId());
+            found.homes().keySet().forEach(id -> byId.put(id, new Presence.Found(false)));
+            return new HomeProofs.AtHomes(byId);
+        });
     }
 
     /** Those of the homes' top folders that overlap {@code folder}, by their names or by where they really lie. */
@@ -233,7 +253,7 @@ public final class Owing {
 
     /** No heir that is in doubt counts in them. */
     private CompletableFuture<HomeProofs> proofs(
-            Session session, ProofTask.Without without, Collection<Obligation> owed) {
+            Session session, ProofTask.Without without, Collection<Obligation> owed, Map<String, Home> next) {
         Set<String> ids = owed.stream().map(Obligation::id).collect(Collectors.toSet());
         Map<String, List<Provable>> shortened = new HashMap<>();
         return Futures.each(
@@ -243,7 +263,7 @@ public final class Owing {
                                         .map(act -> act.of(each -> ids.contains(each.id())))
                                         .toList())
                                 .thenAccept(shortened::putAll))
-                .thenApply(done -> new HomeProofs(session, without, shortened, nextHomes));
+                .thenApply(done -> new HomeProofs(session, without, shortened, next));
     }
 
     /** The pages that may list a covered file in one of the folders. */

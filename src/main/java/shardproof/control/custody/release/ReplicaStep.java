@@ -34,7 +34,6 @@ import shardproof.rules.PlaceRule;
 import shardproof.rules.StoreRule;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
-import shardproof.rules.custody.Overlap;
 import shardproof.rules.custody.Risk;
 import shardproof.task.MirroredFolders;
 import shardproof.task.ProbeResult;
@@ -88,7 +87,9 @@ final class ReplicaStep {
                         job.sources().get(shard).settings(),
                         () -> SecondLook.at(session, shard)))
                 .toList();
-        sources.stream().filter(source -> source.look().get().isNeeded()).forEach(source -> add(Probe::pairs, source, own));
+        sources.stream()
+                .filter(source -> source.look().get().isNeeded())
+                .forEach(source -> add(Probe::pairs, source, own));
         for (Obligation owed : Collections2.filter(covering, Obligation::covers)) {
             sourceOf(owed).ifPresent(source -> {
                 add(Probe::cleared, source, own);
@@ -99,27 +100,19 @@ final class ReplicaStep {
                 .flatMap(List::stream)
                 .map(home -> home.withNode(null))
                 .distinct()
-                .filter(home -> !isOwnArchive(home))
+                .filter(home ->
+                        !(home.path().equals(job.archivePath()) && ServedHomes.hasFolderOf(candidates.before, home)))
                 .map(home -> recorded(home.path(), home.settings(), home.place()))
                 .forEach(home -> sources.forEach(source -> add(Probe::pairs, source, home)));
         return Futures.each(probes.values(), this::ask);
-    }
-
-    /** A home without a place is the job's own only through the same profile. */
-    private boolean isOwnArchive(Home home) {
-        Home own = candidates.before.archive();
-        Overlap overlap = Overlap.of(home.side(), own.side());
-        return home.path().equals(own.path())
-                && (overlap.isWithin()
-                        || (overlap == Overlap.UNKNOWN
-                                && Objects.equals(home.settings().profile(), own.settings().profile())));
     }
 
     private CompletableFuture<Void> ask(Probe probe) {
         return candidates
                 .dossier
                 .askingStores(look.run(
-                        new ProbeTask.FindReplicas(List.copyOf(probe.pairs()), List.copyOf(probe.cleared()), probe.profiles()),
+                        new ProbeTask.FindReplicas(
+                                List.copyOf(probe.pairs()), List.copyOf(probe.cleared()), probe.profiles()),
                         first -> first.danger() == null,
                         (first, second) -> new ProbeResult.Replicas(
                                 second.danger(),
@@ -178,7 +171,8 @@ final class ReplicaStep {
         MirroredFolders.of(source.path(), archive.path()).ifPresent(pair -> {
             Probe probe = probes.computeIfAbsent(
                     Stream.of(source, archive)
-                            .map(folder -> Objects.requireNonNullElse(folder.settings().profile(), ""))
+                            .map(folder ->
+                                    Objects.requireNonNullElse(folder.settings().profile(), ""))
                             .toList(),
                     _ -> new Probe(new LinkedHashSet<>(), new LinkedHashSet<>(), new HashMap<>()));
             asked.apply(probe).add(pair);

@@ -18,11 +18,13 @@ import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.tasks.Session;
 import shardproof.job.Locations;
+import shardproof.ledger.JobState;
 import shardproof.manifest.Page;
 import shardproof.rules.Decision;
 import shardproof.rules.StoreRule;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.Overlap;
 import shardproof.task.Chunk;
 import shardproof.task.CustodyTask;
 import shardproof.task.Task;
@@ -45,11 +47,11 @@ record ServedHomes(Candidates candidates, List<Integer> shards) {
                 .distinct()
                 .toList();
         // The job's own archive is held against its sources by the TwinStep.
-        String own = Locations.topFolder(session.job.archivePath());
         Map<String, List<Home>> doubted = owed.stream()
                 .flatMap(each -> open.getOrDefault(each, List.of(each.home())).stream())
                 .distinct()
-                .filter(home -> !home.folder().equals(own) && sources.stream().anyMatch(sideOf(home)::mayAlias))
+                .filter(home -> !hasFolderOf(candidates.before, home)
+                        && sources.stream().anyMatch(home.side()::mayAlias))
                 .collect(Collectors.groupingBy(Home::folder));
         List<Page> pages = doubted.isEmpty() ? List.of() : sourcePages();
         Set<String> without = new TreeSet<>(folders);
@@ -110,7 +112,14 @@ record ServedHomes(Candidates candidates, List<Integer> shards) {
                 .toList();
     }
 
-    private static StoreRule.Side sideOf(Home home) {
-        return StoreRule.Side.recorded(home.folder(), home.settings().at(), home.place());
+    /** Whether the tests of the job's own archive cover the home's top folder. Without a place, only the same profile leads there. */
+    static boolean hasFolderOf(JobState job, Home home) {
+        Home own = job.home(null);
+        Overlap overlap = Overlap.of(home.side(), own.side());
+        return overlap == Overlap.SAME
+                || (overlap == Overlap.UNKNOWN
+                        && home.folder().equals(own.folder())
+                        && Objects.equals(
+                                home.settings().profile(), own.settings().profile()));
     }
 }

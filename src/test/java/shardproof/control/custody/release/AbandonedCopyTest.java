@@ -10,6 +10,7 @@ import static shardproof.reconcile.Verdict.VERIFIED;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,6 +28,8 @@ import shardproof.control.Site;
 class AbandonedCopyTest extends OnSite {
     private static final String MOVED = Site.JOB.replace("archive/", "moved/");
     private static final String SOONER = ", keptUntil: 2091-01-01";
+    private static final String EARLIER = "range: {column: id, from: 0, before: 50}\n";
+    private static final String LATER = "range: {column: id, from: 50, before: 60}\n";
 
     /** How the run at the new path ends for the only shard that owes rows. */
     enum End {
@@ -130,6 +133,50 @@ class AbandonedCopyTest extends OnSite {
         site.verifyAs(Site.JOB.replace("archive/workspace={workspace}/", "cold/"));
         site.call(new Request.Forget("second"));
         assertRowsLieIn("cold/");
+    }
+
+    /** The job {@code another} comes first, and takes only its own rows along. */
+    @Test
+    void everyJobThatHasLeftTheirHomeIsFollowed() throws IOException {
+        site.verify();
+        assertThat(site.release(0, null).code()).isNull();
+        site.write("cold/later", Row.range(1, 50, 52));
+        site.write("later/all", Row.range(1, 50, 52));
+        site.write("cold/all", allRows());
+        site.verifyAs(job("another", "later/", "cold/") + LATER);
+        assertThat(site.release(0, null).code()).isNull();
+        site.verifyAs(job("second", "archive/", "cold/") + EARLIER);
+        assertThat(site.release(0, null).code()).isNull();
+        site.write("apart/all", Row.range(1, 50, 52));
+        site.verifyAs(job("another", "later/", "apart/") + LATER);
+        site.write("moved/all", allRows());
+        site.verifyAs(job("second", "archive/", "moved/") + EARLIER);
+        retire("second");
+
+        assertThat(releaseAnotherTable().code()).isNull();
+        Site.assertRefused(release("third", "moved/", "last/", SOONER), Code.RELEASED_ROWS_AT_RISK, "notes", "moved/");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theRowsOfAJobThatStillNamesTheOldCopyAreKeptInANewArchiveThatHasThem(boolean copied) throws IOException {
+        site.verify();
+        assertThat(site.release(0, null).code()).isNull();
+        site.write("archive/workspace=1/later", Row.range(1, 50, 52));
+        site.write("later/all", Row.range(1, 50, 52));
+        site.verifyAs(job("another", "later/", "archive/") + LATER);
+        assertThat(site.release(0, null).code()).isNull();
+        List<Row> moved = Stream.concat(copied ? allRows().stream() : Stream.empty(), Row.range(1, 50, 52).stream())
+                .toList();
+        site.write("moved/all", moved);
+        site.verifyAs(job("another", "later/", "moved/") + LATER);
+        retire("another");
+        assertThat(releaseAnotherTable().code()).isNull();
+
+        site.write("last/all", moved);
+        site.verifyAs(job("third", "moved/", "last/" + SOONER));
+
+        assertThat(site.release(0, null).code()).isEqualTo(copied ? Code.RELEASED_ROWS_AT_RISK : null);
     }
 
     private void moveAndRetire(String job, String source, String archive, List<Row> rows) throws IOException {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,7 +21,14 @@ import shardproof.control.OnNodes;
 import shardproof.control.Row;
 import shardproof.control.Site;
 import shardproof.control.custody.export.OnRestores;
+import shardproof.ledger.CustodyCommand;
+import shardproof.ledger.JobState;
+import shardproof.ledger.Ledger;
+import shardproof.log.local.LocalLog;
 import shardproof.reconcile.Verdict;
+import shardproof.rules.custody.Home;
+import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.Proofs;
 import shardproof.store.Place;
 
 /** A job that owes rows gets another archive only on purpose, or once the former one is empty. */
@@ -177,6 +185,26 @@ class ArchiveMoveTest extends OnRestores {
 
         showArchiveAt(FILER);
         assertThat(site.call(request).run()).isNotNull();
+    }
+
+    @Test
+    void aHomeFromBeforePinsDoesNotFollowANewPlace() throws Exception {
+        releaseOnTheFiler();
+        site.close();
+        Ledger ledger = new Ledger();
+        LocalLog.read(site.path("state/ledger"), ledger);
+        JobState job = ledger.state("notes");
+        Map<String, Home> unplaced = job.custody().open().stream()
+                .collect(Collectors.toMap(
+                        Obligation::id,
+                        owed -> Home.of(job.job(), null, owed.home().node())));
+        site.append(new CustodyCommand.Prove("notes", job.revision(), Proofs.ofHomes(unplaced)));
+        showArchiveAt(MIRROR);
+
+        assertThatThrownBy(() -> submit(withArchiveAt(MIRROR), false)).hasMessageContainingAll(FILER.name(), "--moved");
+
+        showArchiveAt(FILER);
+        assertThat(Site.verdicts(submit(withArchiveAt(FILER), false))).containsOnly(Verdict.VERIFIED);
     }
 
     private void restoreAt(Place place) throws IOException {

@@ -656,7 +656,8 @@ class KeysAndReplicasTest {
                 request -> request.query().containsKey("replication") ? NO_RULES : west.answer(request))) {
             Map<String, String> environment = new HashMap<>(server.environment("http://127.0.0.1"));
             String endpoint = environment.remove("AWS_ENDPOINT_URL");
-            String profile = "[%s]\nregion=us-east-1\nendpoint_url=%s\naws_access_key_id=id\naws_secret_access_key=secret\n";
+            String profile =
+                    "[%s]\nregion=us-east-1\nendpoint_url=%s\naws_access_key_id=id\naws_secret_access_key=secret\n";
             Path config = Files.writeString(
                     folder.resolve("aws"),
                     profile.formatted("default", endpoint)
