@@ -9,6 +9,7 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import shardproof.api.Api;
+import shardproof.api.Caller;
 import shardproof.api.ClientPlaces;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
@@ -112,9 +113,14 @@ public final class LocalService implements Api, AutoCloseable {
 
     @Override
     public <R> R call(Request<R> request) {
+        return call(Caller.staying(caller), request);
+    }
+
+    /** The same for a caller that may leave. */
+    public <R> R call(Caller asking, Request<R> request) {
         try {
             Stakes.requireNoRecovery(log, Stakes.of(request)).join();
-            return control.handle(caller, ClientPlaces.addTo(request, this, store))
+            return control.handle(asking, ClientPlaces.addTo(request, this, store))
                     .join();
         } catch (CompletionException e) {
             Throwable cause = Futures.cause(e);

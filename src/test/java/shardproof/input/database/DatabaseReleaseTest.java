@@ -1,20 +1,27 @@
 package shardproof.input.database;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.Caller;
 import shardproof.api.Request;
+import shardproof.api.UnavailableException;
 import shardproof.certificate.License;
 import shardproof.certificate.Receipt;
+import shardproof.common.Code;
 import shardproof.common.Sha256;
+import shardproof.control.LocalService;
+import shardproof.job.JobFile;
 import shardproof.task.DatabaseTask;
 import tools.jackson.databind.JsonNode;
 
@@ -207,6 +214,24 @@ class DatabaseReleaseTest extends OnNotes {
         admin.execute("UPDATE notes SET body = 'note 0' WHERE id = 0");
         describe("");
         release(0, options);
+    }
+
+    @Test
+    void aRequestThatWasGivenUpLeavesNoSliceToItsRepeat() throws Exception {
+        describe("rowsPerSecond: 100");
+        Request.Check request = new Request.Check(
+                        JobFile.load(jobFile).job(), List.of(new Request.Claim(0, null, null)), true)
+                .withId("the same each time");
+        try (LocalService service = LocalService.open(root.resolve("state"))) {
+            var left = new AtomicBoolean();
+            var first = inBackground(() -> service.call(new Caller("client", left::get), request));
+            awaitFinished(DatabaseTask.ReadSlice.class, 1, service);
+            left.set(true);
+            assertThatThrownBy(first::get).hasCauseInstanceOf(UnavailableException.class);
+            admin.execute("UPDATE notes SET body = 'edited' WHERE id = 0");
+
+            assertThat(service.call(request).outcomes().getFirst().code()).isEqualTo(Code.DATABASE_DIFFERS);
+        }
     }
 
     private void interruptAfterASlice(ScriptOptions options) throws Exception {

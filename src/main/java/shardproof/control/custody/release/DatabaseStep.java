@@ -82,6 +82,8 @@ final class DatabaseStep {
     CompletableFuture<?> compare(List<Integer> shards) {
         var evidence = new EvidenceStore(session.environment.store(), session.environment.workFolder());
         patience.beforeGivingUp(this::leaveBehind);
+        // The same request may come again at any time. Only a leader that has lost its office leaves its slices behind.
+        patience.ifUnanswered(this::forgetSlices);
         return Futures.each(shards, shard -> {
             SourceDatabase database = databaseOf(shard);
             if (database == null) {
@@ -160,7 +162,13 @@ final class DatabaseStep {
     }
 
     private void requireWanted(int shard) {
-        patience.require();
+        try {
+            patience.require();
+        } catch (RuntimeException unwanted) {
+            // This slice was still being read when the others were dropped.
+            var _ = forgetSlices();
+            throw unwanted;
+        }
         if (hasFailed(shard)) {
             throw new CancellationException();
         }

@@ -4,9 +4,11 @@ import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Caller;
 import shardproof.api.UnavailableException;
+import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.Procedures;
 import shardproof.control.tasks.Session;
 
@@ -28,6 +30,7 @@ final class Patience {
 
     private int secondsWithoutWorkers;
     private @Nullable UnavailableException givenUp;
+    private Supplier<CompletableFuture<Void>> cleanUp = Futures::done;
     private Predicate<String> leaveBehind = _ -> false;
 
     Patience(Session session) {
@@ -40,10 +43,9 @@ final class Patience {
     }
 
     <T> CompletableFuture<T> watch(CompletableFuture<T> work) {
-        return watch(work, 1).whenComplete((_, failure) -> {
-            if (failure != null) {
-                unanswered.completeExceptionally(failure);
-            }
+        return watch(work, 1).exceptionallyCompose(failure -> {
+            unanswered.completeExceptionally(failure);
+            return cleanUp.get().exceptionally(_ -> null).thenCompose(done -> CompletableFuture.failedFuture(failure));
         });
     }
 
@@ -56,6 +58,11 @@ final class Patience {
     /** {@code step} gets the cause of a standstill first, and returns whether it has dropped the work that was held up. */
     void beforeGivingUp(Predicate<String> step) {
         leaveBehind = step;
+    }
+
+    /** If the check fails, its caller hears that only after {@code step}, however that ends. */
+    void ifUnanswered(Supplier<CompletableFuture<Void>> step) {
+        cleanUp = step;
     }
 
     /** Throws if the caller has been told that there is no answer, or has left. */
