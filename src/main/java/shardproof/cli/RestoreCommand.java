@@ -50,7 +50,9 @@ final class RestoreCommand extends Subcommand {
                             + restored.damagedFiles() + "). Restore another copy of it too");
                 }
                 bundle.warnOfLosses(export, this::remark);
-                if (!checkpoints().lackingIn(export).isEmpty()) {
+                if (keyStolen && !export.context().keyStolen()) {
+                    remark("Save a new bundle, since this one does not know of the theft.");
+                } else if (!checkpoints().lackingIn(export).isEmpty()) {
                     remark(
                             "This account has seen obligations or acts of the job that the bundle lacks. Unless the ledger"
                                     + " has them already, no gate or audit can pass.");

@@ -77,9 +77,6 @@ final class VerifyCommand extends JobCommand {
                 ended = new RunWatcher.Ended(service.status(file.job(), shards), false);
             }
             JobStatus shown = service.report(file.job(), ended.status(), json, out());
-            if (moved) {
-                remark("Save a new bundle, since earlier ones name the former archive.");
-            }
             if (!release) {
                 GivenUpNotes.of(file.job(), verified(shown)).forEach(this::remark);
             }

@@ -153,9 +153,11 @@ final class Audits {
             return asked;
         }
         try {
-            SideSettings settings = home.settings().at().isEmpty()
-                    ? home.settings().withAt(Stream.ofNullable(home.place()).toList())
-                    : home.settings();
+            List<String> at = home.settings().at().isEmpty()
+                    ? Stream.ofNullable(home.place()).toList()
+                    : home.settings().at();
+            // A bundle's audit reads the archive wherever its caller finds it.
+            SideSettings settings = home.settings().withAt(kept.temporary() ? List.of() : at);
             return new Request.Audit(
                     job.withArchive(home.path(), job.live(), job.keptUntil(), settings),
                     asked.map(),

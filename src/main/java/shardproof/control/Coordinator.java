@@ -118,12 +118,7 @@ public final class Coordinator implements Service {
             case Request.Named<?> named -> route(caller, named.request(), nameOf(caller, named));
             case Request.ManifestNode request -> manifestNode(request);
             case Request.Checkpoints request ->
-                read(() -> views().read(request))
-                        .thenCompose(compared -> !compared.rolledBack()
-                                ? CompletableFuture.completedFuture(compared)
-                                : caller.operator()
-                                        ? recordRollback(caller, request)
-                                        : CompletableFuture.completedFuture(compared.unrecorded()));
+                read(() -> views().read(request)).thenCompose(compared -> heed(caller, request, compared));
             case Request.Read<?> request -> read(() -> views().read(request));
             case Request.Export request -> read(() -> export(request.name()));
             case Request.Context request -> read(() -> context(request.name()));
@@ -175,6 +170,25 @@ public final class Coordinator implements Service {
                 named.name(),
                 named.request().getClass().getSimpleName(),
                 body.hash().toString());
+    }
+
+    /** Records what an operator's checkpoints show to be lost. */
+    private CompletableFuture<Checkpoint.Compared> heed(
+            Caller caller, Request.Checkpoints request, Checkpoint.Compared compared) {
+        if (!caller.operator()) {
+            return CompletableFuture.completedFuture(compared.rolledBack() ? compared.unrecorded() : compared);
+        }
+        if (compared.rolledBack()) {
+            return recordRollback(caller, request);
+        }
+        if (ledger.isRestored()
+                || compared.seen().stream()
+                        .limit(request.seen().size())
+                        .allMatch(own -> own.jobs().isEmpty())) {
+            return CompletableFuture.completedFuture(compared);
+        }
+        var doubt = new Command.DoubtHistory("a client has seen an earlier ledger here", environment.stamp(caller.name()));
+        return current(() -> intake.append(doubt)).thenApply(recorded -> views().read(request));
     }
 
     /** The lost entries may have been voids or releases, just as after a recovery. */
@@ -345,6 +359,7 @@ public final class Coordinator implements Service {
                 state,
                 ledger.custodies().getLast(),
                 chain,
+                ledger.removedJobs(),
                 map,
                 Statements.deployment(ledger),
                 environment.stamp("").at())));

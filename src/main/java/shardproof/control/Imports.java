@@ -92,17 +92,19 @@ record Imports(Intake intake) {
                 intake.environment().stamp(caller.name()),
                 owed,
                 request.temporary() ? null : export.forgotten(),
-                request.temporary() ? null : chainOf(export));
+                request.temporary() ? null : chainOf(export, context.keyStolen()),
+ request.temporary() ? null : export.removedJobs());
         return new Appender(intake.environment(), intake.log())
                 .append(Entry.of(command).answering(name));
     }
 
-    private static @Nullable HashChain chainOf(JobExport export) {
-        if (!export.chain().links().isEmpty()) {
-            return export.chain();
-        }
+    private static @Nullable HashChain chainOf(JobExport export, boolean keyStolen) {
         String maker = export.deployment();
-        return maker == null ? null : HashChain.originatingIn(maker);
+        HashChain chain = maker == null ? export.chain() : export.chain().madeBy(maker);
+        if (keyStolen && !export.context().keyStolen()) {
+            return chain.withStolenKey(export.context().hashKey());
+        }
+        return chain.links().isEmpty() ? null : chain;
     }
 
     /** A lasting job gets placeholder obligations in place of the watched sources. */

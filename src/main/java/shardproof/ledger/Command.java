@@ -76,6 +76,7 @@ public sealed interface Command
      * @param custody joins the job's own, even if the restore is refused for a conflict; null to owe just the releases
      * @param forgotten joins what forgotten jobs have left, likewise; null before format 10
      * @param chain joins the job's own; null if the bundle has none
+     * @param removed joins what the ledger remembers of forgotten jobs; null before format 13
      */
     @JsonTypeName("Restore")
     record Restore(
@@ -85,7 +86,8 @@ public sealed interface Command
             Stamp stamp,
             @Nullable Custody custody,
             @Nullable Custody forgotten,
-            @Nullable HashChain chain)
+            @Nullable HashChain chain,
+ @Nullable RemovedJobs removed)
             implements Command {
         public Restore(
                 JobContext context,
@@ -93,7 +95,7 @@ public sealed interface Command
                 boolean temporary,
                 Stamp stamp,
                 @Nullable Custody custody) {
-            this(context, releases, temporary, stamp, custody, null, null);
+            this(context, releases, temporary, stamp, custody, null, null, null);
         }
 
         public Restore(JobContext context, Map<Integer, List<Release>> releases, boolean temporary, Stamp stamp) {
@@ -101,7 +103,7 @@ public sealed interface Command
         }
 
         Restore withReleases(Map<Integer, List<Release>> others) {
-            return new Restore(context, others, temporary, stamp, custody, forgotten, chain);
+            return new Restore(context, others, temporary, stamp, custody, forgotten, chain, removed);
         }
     }
 

@@ -173,6 +173,10 @@ final class CustodyLedger {
         }
     }
 
+    void restoreErased(Set<String> folders) {
+        erased.addAll(folders);
+    }
+
     void restoreForgotten(Custody bundled) {
         left = ForgottenRule.join(
                 left, bundled, jobs.lasting().map(JobLedger::owed).toList());

@@ -1,5 +1,7 @@
 package shardproof.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Objects;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
@@ -15,7 +17,7 @@ final class Deliveries {
     static final int MAX_REQUESTS = 10_000;
 
     private final Map<String, List<byte[]>> unfinished = new TreeMap<>();
-    private final LinkedHashMap<String, Long> answers = new LinkedHashMap<>();
+    private final LinkedHashMap<String, Answer> answers = new LinkedHashMap<>();
 
     /**
      * The form in which a snapshot holds them.
@@ -26,19 +28,22 @@ final class Deliveries {
         static final Stored NONE = new Stored(Map.of(), List.of());
     }
 
-    record Answer(String request, long number) {}
+    /** {@code shards} are absent before format 13. */
+    record Answer(String request, long number, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> shards) {
+        Answer {
+            shards = List.copyOf(Objects.requireNonNullElse(shards, List.of()));
+        }
+    }
 
     Deliveries(Stored stored) {
         stored.unfinished().forEach((id, parts) -> unfinished.put(id, new ArrayList<>(parts)));
-        stored.answers().forEach(answer -> answers.put(answer.request(), answer.number()));
+        stored.answers().forEach(answer -> answers.put(answer.request(), answer));
     }
 
     Stored stored() {
         return new Stored(
                 new TreeMap<>(Maps.transformValues(unfinished, List::copyOf)),
-                answers.entrySet().stream()
-                        .map(answer -> new Answer(answer.getKey(), answer.getValue()))
-                        .toList());
+                List.copyOf(answers.values()));
     }
 
     /** Returns the whole entry with its last part, and null before. Refuses a part that does not follow those kept. */
@@ -63,13 +68,13 @@ final class Deliveries {
 
     @Nullable
     Outcome answerTo(@Nullable String request) {
-        Long number = answers.get(request);
-        return number == null ? null : Outcome.numbered(number);
+        Answer answer = answers.get(request);
+        return answer == null ? null : new Outcome(Outcome.Effect.APPLIED, answer.number(), answer.shards(), null);
     }
 
-    void remember(@Nullable String request, Outcome outcome) {
+    void remember(@Nullable String request, Outcome outcome, int version) {
         if (request != null && outcome.applied()) {
-            answers.put(request, outcome.number());
+            answers.put(request, new Answer(request, outcome.number(), version >= Entry.LINKED ? outcome.shards() : List.of()));
             if (answers.size() > MAX_REQUESTS) {
                 answers.pollFirstEntry();
             }

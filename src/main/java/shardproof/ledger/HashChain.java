@@ -17,7 +17,7 @@ import shardproof.api.Checkpoint;
 import shardproof.common.Json;
 
 /**
- * The history of what one job owes, and where, with a link for each entry that added obligations or acts, or moved rows. A link is the
+ * The history of what one job owes, and where, with a link for each entry that added obligations or acts, moved rows, or promised to keep them longer. A link is the
  * hash of the new ids and of the links before it, so whoever has a link has all that came before. Every link is kept, which lets a
  * ledger recognise a checkpoint of any age, and takes less room than the ids that the link stands for.
  *
@@ -47,11 +47,20 @@ public record HashChain(
     }
 
     /**
-     * Stands in for the chain of a bundle that has none, as before format 10. Its one link is no head, and only names the
-     * deployment that made the bundle, whose checkpoints could not be matched with the restored job otherwise.
+     * This chain of a bundle, with a name of the deployment that has made it, by which a checkpoint of the one is matched with a job of
+     * the other even if that has no chain. Chains began with bundle format 10. An empty one gets that name as a link, but no head.
      */
-    public static HashChain originatingIn(String deployment) {
-        return new HashChain(List.of(origin(deployment)), Set.of(), Set.of(), Set.of(), List.of());
+    public HashChain madeBy(String deployment) {
+        Set<String> origin = Set.of(origin(deployment));
+        return links.isEmpty()
+                ? new HashChain(List.copyOf(origin), Set.of(), Set.of(), Set.of(), List.of())
+                : new HashChain(links, heads, moves, Sets.union(laterRoots, origin), handovers);
+    }
+
+    /** That link has no predecessor, so the same declaration makes up for a lost one. */
+    public HashChain withStolenKey(String hashKey) {
+        String link = Json.sha256("stolen", hashKey).substring(0, LINK_DIGITS);
+        return union(new HashChain(List.of(link), Set.of(link), Set.of(), Set.of(), List.of()));
     }
 
     /** Whether a head from the deployment {@code issuer} is of the job whose chain this is in the deployment {@code own}. */
@@ -59,7 +68,7 @@ public record HashChain(
         return issuer.equals(own)
                 || links.contains(head.root())
                 || head.laterRoots().stream().anyMatch(links::contains)
-                || links.contains(origin(issuer));
+                || links.contains(origin(issuer)) || (own != null && head.laterRoots().contains(origin(own)));
     }
 
     /** Whether it has all that the head stands for. */
@@ -114,6 +123,16 @@ public record HashChain(
                         Sets.union(laterRoots, other.laterRoots),
                         handovers)
                 .keeping(other.handovers);
+    }
+
+    /** Whether it was begun by the restore of a bundle without a chain, from the deployment that has made {@code other}. */
+    boolean beganWithoutChainOf(HashChain other) {
+        return !links.isEmpty() && other.laterRoots.contains(links.getFirst()) && !other.links.contains(links.getFirst());
+    }
+
+    /** The same links, of which {@code other} has all that matter. */
+    HashChain endingAs(HashChain other) {
+        return new HashChain(links, other.heads, moves, laterRoots, handovers);
     }
 
     /** Lets its checkpoints recognise the bundles of a history that it has joined, although it began by itself. */

@@ -1,5 +1,7 @@
 package shardproof.ledger;
 
+import shardproof.rules.custody.Amendments;
+import java.util.List;
 import com.google.common.collect.Sets;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -31,6 +33,18 @@ record Holding(Job job, SortedMap<String, String> pins, Custody custody) {
             if (!obligation.isBlank() && before.find(obligation.id()) == null) {
                 ids.add(obligation.id());
             }
+        }
+        return ids;
+    }
+
+    /** One id for each longer lifetime that an edit has promised for an obligation of {@code before}. */
+    static Set<String> extended(Custody before, Custody now) {
+        Set<String> ids = new HashSet<>();
+        for (Obligation owed : before.obligations().equals(now.obligations()) ? List.<Obligation>of() : now.open()) {
+            Obligation earlier = before.find(owed.id());
+            Amendments.of(owed).extensions().stream()
+                    .filter(each -> earlier != null && !Amendments.of(earlier).extensions().contains(each))
+                    .forEach(each -> ids.add(Json.sha256(owed.id(), each)));
         }
         return ids;
     }

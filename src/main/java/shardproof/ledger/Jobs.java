@@ -101,6 +101,12 @@ final class Jobs {
         }
     }
 
+    void remember(RemovedJobs elsewhere) {
+        removed.addAll(elsewhere.names());
+        forgotten.addAll(elsewhere.tables());
+        noteForgotten();
+    }
+
     void noteForgotten() {
         all().stream()
                 .filter(job -> forgotten.stream().anyMatch(gone -> gone.resembles(job.job())))

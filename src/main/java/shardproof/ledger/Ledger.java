@@ -1,5 +1,6 @@
 package shardproof.ledger;
 
+import com.google.common.collect.Sets;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Instant;
@@ -237,6 +238,18 @@ public final class Ledger implements Machine {
     /** Whether a job of this name has been removed, and none is kept now. */
     public synchronized boolean wasRemoved(String job) {
         return held.jobs.removed.contains(job) && !held.jobs.byName.containsKey(job);
+    }
+
+    public synchronized RemovedJobs removedJobs() {
+        return new RemovedJobs(
+                Sets.difference(held.jobs.removed, held.jobs.byName.keySet()),
+                List.copyOf(held.jobs.forgotten),
+                erasedByForgottenJobs());
+    }
+
+    /** Whether it knows that it may have lost a release. */
+    public synchronized boolean isRestored() {
+        return held.jobs.restored;
     }
 
     public synchronized boolean hasUnfinishedParts() {

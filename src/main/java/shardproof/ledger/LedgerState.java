@@ -113,7 +113,7 @@ final class LedgerState {
                     : custody.fencing(
                             entry.version(), timeOfMoves(entry), () -> execute(entry.command(), entry.version()));
             applied = outcome.applied();
-            deliveries.remember(entry.request(), outcome);
+            deliveries.remember(entry.request(), outcome, entry.version());
             return outcome;
         } finally {
             if (entry.version() >= Entry.CHECKPOINTED) {
@@ -191,6 +191,10 @@ final class LedgerState {
             case Command.Restore command -> {
                 if (custody != null && command.forgotten() != null) {
                     custody.restoreForgotten(command.forgotten());
+                }
+                if (custody != null && command.removed() != null) {
+                    jobs.remember(command.removed());
+                    custody.restoreErased(command.removed().erased());
                 }
                 String name = command.context().job().name();
                 return restores.restore(

@@ -54,13 +54,15 @@ record Lineage(
     /** After an entry, given what each lasting job held before and holds now. */
     Lineage after(Entry entry, boolean applied, Map<String, Holding> before, Map<String, Holding> now) {
         Command command = entry.command();
-        boolean linksMoves = entry.version() >= Entry.LINKED && !(command instanceof Command.Restore);
+        boolean linksAll = entry.version() >= Entry.LINKED && !(command instanceof Command.Restore);
         Map<String, HashChain> changed = new HashMap<>();
         List<Handover> handovers = new ArrayList<>();
         new TreeMap<>(now).forEach((job, holding) -> {
             Holding earlier = before.get(job);
-            Set<String> added = Holding.added(earlier == null ? Custody.NONE : earlier.custody(), holding.custody());
-            Set<String> moves = linksMoves && earlier != null ? holding.movesSince(earlier) : Set.of();
+            Custody owed = earlier == null ? Custody.NONE : earlier.custody();
+            Set<String> added = Sets.union(
+                    Holding.added(owed, holding.custody()), linksAll ? Holding.extended(owed, holding.custody()) : Set.of());
+            Set<String> moves = linksAll && earlier != null ? holding.movesSince(earlier) : Set.of();
             if (earlier != null && !moves.isEmpty()) {
                 HashChain moved = chain(job).movedBy(Sets.union(added, moves));
                 changed.put(job, moved);
@@ -111,7 +113,15 @@ record Lineage(
                 changed.clear();
             }
             HashChain joined = changed.getOrDefault(job, chain(job)).union(given);
-            changed.put(job, version >= Entry.LINKED ? joined.rootedAlsoIn(given) : joined);
+            if (version >= Entry.LINKED) {
+                // No other ledger has the links by which this one has counted older bundles.
+                boolean superseded = chain(job).beganWithoutChainOf(given)
+                        && given.moves().containsAll(joined.moves())
+                        && Holding.added(restore.custody(), owed).isEmpty()
+                        && Holding.extended(restore.custody(), owed).isEmpty();
+                joined = (superseded ? joined.endingAs(given) : joined).rootedAlsoIn(given);
+            }
+            changed.put(job, joined);
         }
     }
 
@@ -156,13 +166,28 @@ record Lineage(
                                                         && !isGenuine(each, deployment)
                                                 ? new Comparison(Standing.FORGED, List.of(), List.of())
                                                 : compare(each, deployment, revoked)),
-                                elsewhere.stream().map(each -> compare(each, deployment, revoked)))
+                                elsewhere.stream().map(each -> compare(ownPart(each, deployment), deployment, revoked)))
                         .toList(),
                 seen.stream().anyMatch(each -> showsNewRollback(each, deployment, revoked)));
     }
 
+    /** An unrelated ledger may have revoked other credentials, and have other jobs under this one's names. */
+    private Checkpoint ownPart(Checkpoint elsewhere, Deployment deployment) {
+        return elsewhere.deployment().equals(deployment.id())
+                ? elsewhere
+                : new Checkpoint(
+                        elsewhere.deployment(),
+                        0,
+                        0,
+                        null,
+                        elsewhere.heads().stream()
+                                .filter(head -> chain(head.job()).isOfSameJob(head, elsewhere.deployment(), deployment.id()))
+                                .toList(),
+                        List.of(),
+                        "");
+    }
+
     private Comparison compare(Checkpoint seen, Deployment deployment, Set<String> revoked) {
-        boolean own = seen.deployment().equals(deployment.id());
         List<Checkpoint.Head> known = seen.heads().stream()
                 .filter(head -> chain(head.job()).isOfSameJob(head, seen.deployment(), deployment.id()))
                 .toList();
@@ -170,18 +195,16 @@ record Lineage(
                 .filter(head -> !chain(head.job()).contains(head))
                 .map(Checkpoint.Head::job)
                 .toList();
-        List<String> credentials = seen.revoked().stream()
-                .filter(name -> own && !revoked.contains(name))
-                .toList();
-        if (!jobs.isEmpty() || !credentials.isEmpty()) {
-            return new Comparison(Standing.AHEAD, jobs, credentials);
-        }
-        List<String> absent = seen.heads().stream()
+        // Credentials belong to the cluster, and outlast a deployment that was lost with all disks.
+        List<String> credentials =
+                seen.revoked().stream().filter(name -> !revoked.contains(name)).toList();
+        Standing standing = !jobs.isEmpty() || !credentials.isEmpty()
+                ? Standing.AHEAD
+                : known.size() < seen.heads().size() ? Standing.FOREIGN : Standing.SUPERSEDED;
+        Stream<String> absent = seen.heads().stream()
                 .filter(head -> !head.forgotten() && !known.contains(head))
-                .map(Checkpoint.Head::job)
-                .toList();
-        return new Comparison(
-                known.size() < seen.heads().size() ? Standing.FOREIGN : Standing.SUPERSEDED, absent, List.of());
+                .map(Checkpoint.Head::job);
+        return new Comparison(standing, Stream.concat(jobs.stream(), absent).toList(), credentials);
     }
 
     /** A ledger with more recoveries than the checkpoint has had one since the two parted, and needs no second. */

@@ -11,7 +11,7 @@ import shardproof.job.Locations;
  *
  * @param keyNames the key's columns, by the job's names and by those in the archive's files
  */
-record TableSketch(List<List<String>> keyNames, String archivePath) {
+public record TableSketch(List<List<String>> keyNames, String archivePath) {
     static TableSketch of(Job job) {
         List<List<String>> inFiles = Lists.cartesianProduct(
                 job.key().stream().map(job.archiveSettings()::namesInFiles).toList());

@@ -141,6 +141,15 @@ class RolledBackStateTest {
 
         run(state, "restore", "--bundle", latest);
         Result.run(audit).expect(0);
+
+        FileTrees.deleteIfExists(state);
+        run(state, "restore", "--bundle", latest);
+        Result.run(audit).expect(0);
+        Path words = root.resolve("passphrase");
+        for (Path bundle : List.of(old.resolve("bundle.zip"), latest)) {
+            Result.run("audit", old.resolve("job.yaml"), "--shards", "0-1", "--bundle", bundle, "--passphrase-file", words)
+                    .expect(bundle.equals(latest) ? 0 : 3);
+        }
     }
 
     @Test
@@ -235,6 +244,45 @@ class RolledBackStateTest {
     }
 
     @Test
+    void aNewLedgerInItsPlaceKnowsThatItLacksReleases() throws IOException {
+        FileTrees.deleteIfExists(site.state());
+
+        assertThat(site.onJob("verify", "--json").expect(0).json().has("restored"))
+                .isTrue();
+    }
+
+    @Test
+    void aLongerLifetimeIsMissedUntilTheJobFileHasPromisedItAgain() throws IOException {
+        String job = Files.readString(site.job());
+        Files.writeString(site.job(), job.replace("archive:\n", "archive:\n  keptUntil: 2090-01-01\n"));
+        Path other = root.resolve("other");
+        Result.run("verify", site.job(), "--shards", "0-3", "--release", "--state", other).expect(0);
+        run(other, "bundle", site.job(), "--out", root.resolve("short.zip"));
+        Files.writeString(site.job(), job);
+        assertThat(Result.run("verify", site.job(), "--state", other).expect(0).err()).contains("new bundle");
+        FileTrees.deleteIfExists(other);
+
+        run(other, "restore", "--bundle", root.resolve("short.zip"));
+
+        Result.run("audit", "--all", "--state", other).expect(3);
+        Result.run("verify", site.job(), "--state", other).expect(0);
+        Result.run("audit", "--all", "--state", other).expect(0);
+    }
+
+    @Test
+    void aStolenKeyIsMissedUntilItIsDeclaredAgain() throws IOException {
+        FileTrees.deleteIfExists(site.state());
+        run(site.state(), "restore", "--bundle", root.resolve("latest.zip"), "--key-stolen");
+        FileTrees.deleteIfExists(site.state());
+
+        restore("latest.zip");
+
+        site.onJob("audit").expect(3);
+        run(site.state(), "restore", "--bundle", root.resolve("latest.zip"), "--key-stolen");
+        site.onJob("audit").expect(0);
+    }
+
+    @Test
     void aJobThatIsNotRestoredStopsTheGatesOfTheOthers() throws IOException {
         Path other = root.resolve("other/job.yaml");
         Site.generateInto(root.resolve("other"), "--damage", "none", "--seed", 99);
@@ -276,7 +324,8 @@ class RolledBackStateTest {
     void aBundleFromBeforeAMovePassesNoAuditOfTheAbandonedCopy() throws IOException {
         Backups.copy(site.data().resolve("archive"), site.data().resolve("moved"));
         Files.writeString(site.job(), Files.readString(site.job()).replace("archive/", "moved/"));
-        site.onJob("verify", "--moved").expect(0);
+        assertThat(site.onJob("verify", "--moved").expect(0).err()).contains("new bundle");
+        assertThat(site.onJob("verify").expect(0).err()).doesNotContain("new bundle");
 
         auditBundle("latest.zip").expect(3);
 
@@ -323,6 +372,17 @@ class RolledBackStateTest {
         assertThat(site.onJob("audit").expect(0).err()).doesNotContain("is damaged");
         assertThat(site.onJob("status", "--json").expect(0).json().has("restored"))
                 .isFalse();
+    }
+
+    @Test
+    void oneThatCannotBeReadStaysAndStopsAudits() throws IOException {
+        Path unreadable = Files.createDirectory(checkpoint().resolveSibling("0".repeat(64)));
+
+        site.onJob("verify").expect(0);
+        assertThat(site.onJob("audit").expect(3).err()).contains(unreadable.toString());
+
+        Files.delete(unreadable);
+        site.onJob("audit").expect(0);
     }
 
     @Test

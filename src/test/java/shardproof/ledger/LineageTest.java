@@ -213,9 +213,20 @@ class LineageTest {
         var head = new Checkpoint.Head("notes", "0".repeat(16), List.of("0".repeat(16)), false, List.of());
 
         assertCompares(
-                new Checkpoint("theirs", 1000, 0, current().position(), List.of(head), List.of("ben"), ""),
+                new Checkpoint("theirs", 1000, 0, current().position(), List.of(head), List.of(), ""),
                 new Comparison(Standing.FOREIGN, List.of("notes"), List.of()),
                 false);
+    }
+
+    @Test
+    void aRevocationBindsTheNextLedgerOfItsClusterButNoOtherCluster() {
+        var lost = new Checkpoint("theirs", 1000, 0, current().position(), List.of(), List.of("ben"), "");
+
+        assertThat(test.ledger.compare(List.of(lost), List.of(lost)).seen())
+                .containsExactly(new Comparison(Standing.AHEAD, List.of(), List.of("ben")), SUPERSEDED);
+
+        test.apply(new Command.Revoke("ben", STAMP));
+        assertCompares(lost, SUPERSEDED, false);
     }
 
     @Test

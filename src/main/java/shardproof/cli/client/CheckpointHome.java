@@ -49,7 +49,7 @@ public record CheckpointHome(Path folder) {
     /** By their files. A damaged one is left to the commands of its own place. */
     Map<Path, Checkpoint> read() {
         Map<Path, Checkpoint> all = new LinkedHashMap<>();
-        SavedCheckpoints.list(folder).forEach(place -> all.putAll(SavedCheckpoints.read(place, _ -> {})));
+        SavedCheckpoints.list(folder).forEach(place -> all.putAll(SavedCheckpoints.read(place, _ -> {}, _ -> {})));
         return all;
     }
 }

@@ -1,5 +1,6 @@
 package shardproof.cli.client;
 
+import java.util.Objects;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import java.nio.file.Path;
@@ -32,6 +33,12 @@ public final class RollbackGuard implements Api {
     /** Guards the rest of this command even if no file can be written. */
     private @Nullable Checkpoint unsaved;
 
+    /** The ledger's first checkpoint in this command. */
+    private @Nullable Checkpoint first;
+
+    /** The job whose file this command has submitted. */
+    private volatile @Nullable String submitted;
+
     public RollbackGuard(Api service, SavedCheckpoints saved, Consumer<String> warn) {
         this.service = service;
         this.saved = saved;
@@ -47,6 +54,9 @@ public final class RollbackGuard implements Api {
         if (!begun || asksForPass) {
             var _ = exchange(false);
             begun = true;
+        }
+        if (request instanceof Request.Verify verify) {
+            submitted = verify.job().name();
         }
         R reply = service.call(request);
         if (isActedOn(request) && exchange(!(request instanceof Request.Read))) {
@@ -77,7 +87,7 @@ public final class RollbackGuard implements Api {
 
     /** Returns whether the ledger has only now learnt of a rollback. */
     private synchronized boolean exchange(boolean afterChange) {
-        Map<Path, Checkpoint> seen = SavedCheckpoints.read(saved.folder(), this::discard);
+        Map<Path, Checkpoint> seen = SavedCheckpoints.read(saved.folder(), this::discard, this::miss);
         if (unsaved != null) {
             seen.put(saved.fileOf(unsaved), unsaved);
         }
@@ -93,6 +103,10 @@ public final class RollbackGuard implements Api {
         if (compared.rolledBack()) {
             tell(
                     "The ledger is older than this account has seen it, so it has voided every verdict, and counts as restored.");
+        }
+        first = Objects.requireNonNullElse(first, current);
+        if (!wantsPass && !linksOfSubmitted(first).equals(linksOfSubmitted(current))) {
+            tell("Save a new bundle of " + submitted + ", since what it owes, or where, has changed.");
         }
         if (!kept && afterChange) {
             tell("Later commands cannot notice a rollback of this one, since " + saved.folder()
@@ -131,6 +145,13 @@ public final class RollbackGuard implements Api {
         return compared.rolledBack();
     }
 
+    private List<String> linksOfSubmitted(Checkpoint checkpoint) {
+        return checkpoint.heads().stream()
+                .filter(head -> head.job().equals(submitted))
+                .flatMap(head -> head.links().stream())
+                .toList();
+    }
+
     /** Costs a request only if another place has had one of these jobs, and has not come just as far with it. */
     private void addOtherPlaces(Checkpoint current, LostHistory loss) {
         Map<Path, Checkpoint> others =
@@ -146,6 +167,15 @@ public final class RollbackGuard implements Api {
                 loss.addElsewhere(file, comparison);
             }
         });
+    }
+
+    /** The file may be the only witness of a lost release, so it stays. */
+    private void miss(Path file) {
+        String trouble = "The checkpoint " + file + " cannot be read. Make it readable, or else delete it.";
+        if (wantsPass) {
+            throw new UnavailableException("no gate or audit can pass. " + trouble);
+        }
+        tell(trouble);
     }
 
     private void discard(Path file) {

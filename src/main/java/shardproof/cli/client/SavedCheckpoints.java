@@ -49,30 +49,33 @@ public record SavedCheckpoints(Path folder, String place) {
                 file -> !file.startsWith(folder));
     }
 
-    /** By their files. Any that are {@code damaged} are reported instead. */
-    static Map<Path, Checkpoint> read(Path folder, Consumer<Path> damaged) {
+    /** By their files. Any that are {@code damaged}, or {@code unreadable} for now, are reported instead. */
+    static Map<Path, Checkpoint> read(Path folder, Consumer<Path> damaged, Consumer<Path> unreadable) {
         Map<Path, Checkpoint> all = new LinkedHashMap<>();
-        List<Path> unreadable = new ArrayList<>();
+        List<Runnable> reports = new ArrayList<>();
         for (Path file : list(folder)) {
             String name = file.getFileName().toString();
             try {
-                if (Sha256.isHex(name)) {
-                    byte[] content = Files.readAllBytes(file);
-                    if (!Sha256.hex(content).equals(name)) {
-                        throw new IOException("its content does not match its name");
-                    }
+                byte[] content = Sha256.isHex(name) ? Files.readAllBytes(file) : null;
+                if (content != null && Sha256.hex(content).equals(name)) {
                     all.put(file, Json.parse(content, Checkpoint.class));
+                } else if (content != null) {
+                    reports.add(() -> damaged.accept(file));
                 }
-            } catch (IOException | JacksonException e) {
-                if (e instanceof NoSuchFileException && !Files.isSymbolicLink(file)) {
+            } catch (NoSuchFileException e) {
+                if (!Files.isSymbolicLink(file)) {
                     // Another command has replaced it, perhaps with one that the listing did not show.
-                    return read(folder, damaged);
+                    return read(folder, damaged, unreadable);
                 }
-                LOG.debug("{} is no checkpoint", file, e);
-                unreadable.add(file);
+                reports.add(() -> damaged.accept(file));
+            } catch (JacksonException e) {
+                reports.add(() -> damaged.accept(file));
+            } catch (IOException e) {
+                LOG.debug("{} cannot be read", file, e);
+                reports.add(() -> unreadable.accept(file));
             }
         }
-        unreadable.forEach(damaged);
+        reports.forEach(Runnable::run);
         return all;
     }
 

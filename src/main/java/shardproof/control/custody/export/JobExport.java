@@ -1,5 +1,7 @@
 package shardproof.control.custody.export;
 
+import java.util.Set;
+import shardproof.ledger.RemovedJobs;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableSortedMap;
@@ -63,7 +65,7 @@ public record JobExport(
     /**
      * Format 1 has only each shard's last release, and no envelopes. Format 3 added {@link Release#certifiedSince}.
      * Format 6 signs the job too. Format 7 names watched sources, format 8 the erasures that the job has finished, and
-     * format 9 all of its acts. Format 10 has the job's hash chain, and format 11 has its moves among the links.
+     * format 9 all of its acts. Format 10 has the job's hash chain, and format 11 has its moves among the links, and the forgotten jobs.
      * A later version that adds anything by which an audit could fail must write a higher number.
      */
     private static final int VERSION = 11;
@@ -71,6 +73,7 @@ public record JobExport(
     private static final int FIRST_WITH_CUSTODY = 5;
     private static final int FIRST_MENDED = 9;
     private static final int FIRST_WITH_LASTING_MARKS = 10;
+    private static final int FIRST_WITH_REMOVED_JOBS = 11;
 
     private record Header(int version) {}
 
@@ -87,6 +90,7 @@ public record JobExport(
             JobState state,
             Custody forgotten,
             HashChain chain,
+            RemovedJobs removed,
             byte @Nullable [] map,
             Deployment deployment,
             String at) {
@@ -99,7 +103,7 @@ public record JobExport(
                 signed(state.custody().shelvedReleases().stream().filter(release -> isOf(deployment, release)), key);
         Custody owed = withShelved(state.custody(), shelved).watching(new VanishedSources(state).forBundle());
         var custody = SignedCustody.of(
-                owed, ForgottenRule.forBundle(forgotten), chain, state.context(), deployment.id(), at, key);
+                owed, ForgottenRule.forBundle(forgotten), chain, removed, state.context(), deployment.id(), at, key);
         return new JobExport(VERSION, state.context(), map, releases, custody, Map.of(), Map.of());
     }
 
@@ -154,6 +158,16 @@ public record JobExport(
     /** What the deployment's forgotten jobs still owe or cover. */
     public Custody forgotten() {
         return custody == null ? Custody.NONE : custody.left();
+    }
+
+    /** Before format 11, only their obligations name them. */
+    public RemovedJobs removedJobs() {
+        return custody != null && version >= FIRST_WITH_REMOVED_JOBS
+                ? custody.removedJobs()
+                : new RemovedJobs(
+                        forgotten().obligations().stream().map(Obligation::job).collect(Collectors.toSet()),
+                        List.of(),
+                        Set.of());
     }
 
     /** Empty before format 10. */

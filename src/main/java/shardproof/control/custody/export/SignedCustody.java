@@ -1,5 +1,6 @@
 package shardproof.control.custody.export;
 
+import shardproof.ledger.RemovedJobs;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.time.Instant;
@@ -23,6 +24,7 @@ import tools.jackson.core.JacksonException;
  * @param job the {@link JobContext}, which says where an audit reads and how; null in format 5
  * @param forgotten the obligations that have outlasted their jobs, with their successor digests; null if there are none, and before format 9
  * @param chain the job's {@link HashChain}; null if it is empty, and before format 10
+ * @param removed the {@link RemovedJobs}; null if there are none, and before format 11
  * @param envelope signs a {@link CustodyRecord}
  * @param publicKey the signer's, as PEM
  */
@@ -31,6 +33,7 @@ public record SignedCustody(
         @Nullable String job,
         @Nullable String forgotten,
         @Nullable String chain,
+        @Nullable String removed,
         String envelope,
         String publicKey) {
     /** A bundle's steps each ask for the obligations, and those of 10,000 shards take a second to parse. */
@@ -41,6 +44,7 @@ public record SignedCustody(
             Custody custody,
             Custody left,
             HashChain links,
+            RemovedJobs gone,
             JobContext context,
             String deployment,
             String at,
@@ -49,9 +53,10 @@ public record SignedCustody(
         String job = Json.MAPPER.writeValueAsString(context);
         String forgotten = left.obligations().isEmpty() ? null : Json.MAPPER.writeValueAsString(left);
         String chain = links.equals(HashChain.EMPTY) ? null : Json.MAPPER.writeValueAsString(links);
+        String removed = gone.equals(RemovedJobs.NONE) ? null : Json.MAPPER.writeValueAsString(gone);
         var record = new CustodyRecord(
-                commitment(context, json, job, forgotten, chain), context.job().name(), deployment, at);
-        return new SignedCustody(json, job, forgotten, chain, key.sign(record.statement()), key.publicKeyPem());
+                commitment(context, json, job, forgotten, chain, removed), context.job().name(), deployment, at);
+        return new SignedCustody(json, job, forgotten, chain, removed, key.sign(record.statement()), key.publicKeyPem());
     }
 
     /** {@code trustedKeys} are PEM, or null to take its own word for its signer. */
@@ -62,13 +67,14 @@ public record SignedCustody(
         CustodyRecord record =
                 CustodyRecord.parse(Envelope.open(envelope, trustedKeys == null ? publicKey : trustedKeys));
         if (!context.job().name().equals(record.job())
-                || !commitment(context, json, job, forgotten, chain).equals(record.id())) {
+                || !commitment(context, json, job, forgotten, chain, removed).equals(record.id())) {
             throw new BadEvidenceException("they are not those that were signed");
         }
         try {
             var _ = content();
             var _ = left();
             var _ = links();
+            var _ = removedJobs();
             if (job != null && !context.equals(Json.MAPPER.readValue(job, JobContext.class))) {
                 throw new BadEvidenceException("they were signed with another job file");
             }
@@ -88,6 +94,10 @@ public record SignedCustody(
 
     HashChain links() {
         return chain == null ? HashChain.EMPTY : Json.MAPPER.readValue(chain, HashChain.class);
+    }
+
+    RemovedJobs removedJobs() {
+        return removed == null ? RemovedJobs.NONE : Json.MAPPER.readValue(removed, RemovedJobs.class);
     }
 
     /** The content of a bundle by 0.7.0 or earlier, under today's rules. Its homes are those of the time of its signature. */
@@ -112,9 +122,12 @@ public record SignedCustody(
     }
 
     private static String commitment(
-            JobContext context, String json, @Nullable String job, @Nullable String forgotten, @Nullable String chain) {
+            JobContext context, String json, @Nullable String job, @Nullable String forgotten, @Nullable String chain, @Nullable String removed) {
+        if (removed != null) {
+            return Json.sha256("shardproof custody 5", commitment(context, json, job, forgotten, chain, null), removed);
+        }
         if (chain != null) {
-            return Json.sha256("shardproof custody 4", commitment(context, json, job, forgotten, null), chain);
+            return Json.sha256("shardproof custody 4", commitment(context, json, job, forgotten, null, null), chain);
         }
         if (forgotten != null) {
             return Json.sha256("shardproof custody 3", context.hashKey(), json, String.valueOf(job), forgotten);

@@ -1,5 +1,6 @@
 package shardproof.control.custody.release;
 
+import shardproof.ledger.RemovedJobs;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -856,7 +857,7 @@ class CertifiedRowsTest extends OnSite {
         return Json.bytes(JobExport.of(
                 old.state("notes"),
                 Custody.NONE,
-                HashChain.EMPTY,
+                HashChain.EMPTY, RemovedJobs.NONE,
                 JobFile.load(site.path("job.yaml")).map(),
                 old.deployment(),
                 STAMP.at()));
