@@ -121,7 +121,7 @@ class BackupTest {
         site.onJob("manifest", "--shard", 0, "--out", evidence).expect(0);
         assertThat(documents(evidence)).isEqualTo(first).hasSize(2);
 
-        remove(site.state());
+        startOver();
         site.onJob("verify", "--shard", 0).expect(0);
         site.saveCertificate(0);
         site.onJob("manifest", "--shard", 0, "--out", evidence).expect(0);
@@ -136,13 +136,18 @@ class BackupTest {
         Path evidence = root.resolve("evidence");
         site.onJob("manifest", "--shard", 0, "--out", evidence).expect(0);
         List<String> first = documents(evidence);
-        remove(site.state());
+        startOver();
         site.onJob("verify", "--shard", 0).expect(0);
 
         site.onJob("certificate", "--shard", 0, "--out", evidence).expect(0);
 
         assertThat(evidence.resolve("shard-0.receipt.json")).doesNotExist();
         assertThat(documents(evidence)).containsAll(first).hasSize(3);
+    }
+
+    private void startOver() throws IOException {
+        remove(site.state());
+        remove(Result.checkpoints(site.state()).folder());
     }
 
     private static List<String> documents(Path folder) throws IOException {

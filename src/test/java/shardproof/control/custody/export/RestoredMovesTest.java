@@ -1,5 +1,7 @@
 package shardproof.control.custody.export;
 
+import shardproof.control.Row;
+import shardproof.store.Place;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -102,6 +104,30 @@ class RestoredMovesTest extends OnErasures {
         new Auditor(site).restore(latest);
 
         passes();
+    }
+
+    @Test
+    void theBundleOfMigratedRowsIsAuditedOnAnotherMachine() throws Exception {
+        site.store.places.put(site.path("cold") + "/", new Place("/cold (on the host first)"));
+        releaseAll();
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            site.write("cold/" + workspace + ".parquet", Row.all(workspace));
+        }
+        site.verifyAs("""
+                name: migration
+                columns: {workspace: int, id: int, title: string, body: string}
+                key: [workspace, id]
+                source: {path: archive/}
+                archive: {path: cold/}
+                """);
+        site.deletable(0);
+        site.delete("archive");
+        site.write("job.yaml", Site.JOB);
+        Path bundle = new Auditor(site).bundle();
+
+        assertThat(new Auditor(site).findings(bundle)).isEqualTo(PASSED);
+        site.delete("cold/1.parquet");
+        assertThat(new Auditor(site).findings(bundle)).contains("1 released-rows-differ");
     }
 
     private void moveTo(String from, String to) throws IOException {
