@@ -187,7 +187,8 @@ public final class Coordinator implements Service {
                         .allMatch(own -> own.jobs().isEmpty())) {
             return CompletableFuture.completedFuture(compared);
         }
-        var doubt = new Command.DoubtHistory("a client has seen an earlier ledger here", environment.stamp(caller.name()));
+        var doubt =
+                new Command.DoubtHistory("a client has seen an earlier ledger here", environment.stamp(caller.name()));
         return current(() -> intake.append(doubt)).thenApply(recorded -> views().read(request));
     }
 

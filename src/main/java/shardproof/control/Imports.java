@@ -93,7 +93,7 @@ record Imports(Intake intake) {
                 owed,
                 request.temporary() ? null : export.forgotten(),
                 request.temporary() ? null : chainOf(export, context.keyStolen()),
- request.temporary() ? null : export.removedJobs());
+                request.temporary() ? null : export.removedJobs());
         return new Appender(intake.environment(), intake.log())
                 .append(Entry.of(command).answering(name));
     }

@@ -87,7 +87,7 @@ public sealed interface Command
             @Nullable Custody custody,
             @Nullable Custody forgotten,
             @Nullable HashChain chain,
- @Nullable RemovedJobs removed)
+            @Nullable RemovedJobs removed)
             implements Command {
         public Restore(
                 JobContext context,

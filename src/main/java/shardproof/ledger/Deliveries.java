@@ -1,13 +1,13 @@
 package shardproof.ledger;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.Objects;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,10 @@ final class Deliveries {
     }
 
     /** {@code shards} are absent before format 13. */
-    record Answer(String request, long number, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> shards) {
+    record Answer(
+            String request,
+            long number,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> shards) {
         Answer {
             shards = List.copyOf(Objects.requireNonNullElse(shards, List.of()));
         }
@@ -41,9 +44,7 @@ final class Deliveries {
     }
 
     Stored stored() {
-        return new Stored(
-                new TreeMap<>(Maps.transformValues(unfinished, List::copyOf)),
-                List.copyOf(answers.values()));
+        return new Stored(new TreeMap<>(Maps.transformValues(unfinished, List::copyOf)), List.copyOf(answers.values()));
     }
 
     /** Returns the whole entry with its last part, and null before. Refuses a part that does not follow those kept. */
@@ -74,7 +75,9 @@ final class Deliveries {
 
     void remember(@Nullable String request, Outcome outcome, int version) {
         if (request != null && outcome.applied()) {
-            answers.put(request, new Answer(request, outcome.number(), version >= Entry.LINKED ? outcome.shards() : List.of()));
+            answers.put(
+                    request,
+                    new Answer(request, outcome.number(), version >= Entry.LINKED ? outcome.shards() : List.of()));
             if (answers.size() > MAX_REQUESTS) {
                 answers.pollFirstEntry();
             }

@@ -68,7 +68,8 @@ public record HashChain(
         return issuer.equals(own)
                 || links.contains(head.root())
                 || head.laterRoots().stream().anyMatch(links::contains)
-                || links.contains(origin(issuer)) || (own != null && head.laterRoots().contains(origin(own)));
+                || links.contains(origin(issuer))
+                || (own != null && head.laterRoots().contains(origin(own)));
     }
 
     /** Whether it has all that the head stands for. */
@@ -125,9 +126,9 @@ public record HashChain(
                 .keeping(other.handovers);
     }
 
-    /** Whether it was begun by the restore of a bundle without a chain, from the deployment that has made {@code other}. */
-    boolean beganWithoutChainOf(HashChain other) {
-        return !links.isEmpty() && other.laterRoots.contains(links.getFirst()) && !other.links.contains(links.getFirst());
+    /** Whether it has counted a bundle without a chain, from the deployment that has made {@code other}. */
+    boolean hasChainlessBundleOf(HashChain other) {
+        return other.laterRoots.stream().anyMatch(root -> links.contains(root) && !other.links.contains(root));
     }
 
     /** The same links, of which {@code other} has all that matter. */

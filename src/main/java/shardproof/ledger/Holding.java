@@ -1,11 +1,10 @@
 package shardproof.ledger;
 
-import shardproof.rules.custody.Amendments;
-import java.util.List;
 import com.google.common.collect.Sets;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -15,6 +14,7 @@ import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.rules.PinRule;
+import shardproof.rules.custody.Amendments;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
@@ -43,7 +43,8 @@ record Holding(Job job, SortedMap<String, String> pins, Custody custody) {
         for (Obligation owed : before.obligations().equals(now.obligations()) ? List.<Obligation>of() : now.open()) {
             Obligation earlier = before.find(owed.id());
             Amendments.of(owed).extensions().stream()
-                    .filter(each -> earlier != null && !Amendments.of(earlier).extensions().contains(each))
+                    .filter(each -> earlier != null
+                            && !Amendments.of(earlier).extensions().contains(each))
                     .forEach(each -> ids.add(Json.sha256(owed.id(), each)));
         }
         return ids;

@@ -61,7 +61,8 @@ record Lineage(
             Holding earlier = before.get(job);
             Custody owed = earlier == null ? Custody.NONE : earlier.custody();
             Set<String> added = Sets.union(
-                    Holding.added(owed, holding.custody()), linksAll ? Holding.extended(owed, holding.custody()) : Set.of());
+                    Holding.added(owed, holding.custody()),
+                    linksAll ? Holding.extended(owed, holding.custody()) : Set.of());
             Set<String> moves = linksAll && earlier != null ? holding.movesSince(earlier) : Set.of();
             if (earlier != null && !moves.isEmpty()) {
                 HashChain moved = chain(job).movedBy(Sets.union(added, moves));
@@ -115,7 +116,7 @@ record Lineage(
             HashChain joined = changed.getOrDefault(job, chain(job)).union(given);
             if (version >= Entry.LINKED) {
                 // No other ledger has the links by which this one has counted older bundles.
-                boolean superseded = chain(job).beganWithoutChainOf(given)
+                boolean superseded = chain(job).hasChainlessBundleOf(given)
                         && given.moves().containsAll(joined.moves())
                         && Holding.added(restore.custody(), owed).isEmpty()
                         && Holding.extended(restore.custody(), owed).isEmpty();
@@ -181,7 +182,8 @@ record Lineage(
                         0,
                         null,
                         elsewhere.heads().stream()
-                                .filter(head -> chain(head.job()).isOfSameJob(head, elsewhere.deployment(), deployment.id()))
+                                .filter(head ->
+                                        chain(head.job()).isOfSameJob(head, elsewhere.deployment(), deployment.id()))
                                 .toList(),
                         List.of(),
                         "");

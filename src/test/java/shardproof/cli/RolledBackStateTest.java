@@ -147,7 +147,15 @@ class RolledBackStateTest {
         Result.run(audit).expect(0);
         Path words = root.resolve("passphrase");
         for (Path bundle : List.of(old.resolve("bundle.zip"), latest)) {
-            Result.run("audit", old.resolve("job.yaml"), "--shards", "0-1", "--bundle", bundle, "--passphrase-file", words)
+            Result.run(
+                            "audit",
+                            old.resolve("job.yaml"),
+                            "--shards",
+                            "0-1",
+                            "--bundle",
+                            bundle,
+                            "--passphrase-file",
+                            words)
                     .expect(bundle.equals(latest) ? 0 : 3);
         }
     }
@@ -256,10 +264,12 @@ class RolledBackStateTest {
         String job = Files.readString(site.job());
         Files.writeString(site.job(), job.replace("archive:\n", "archive:\n  keptUntil: 2090-01-01\n"));
         Path other = root.resolve("other");
-        Result.run("verify", site.job(), "--shards", "0-3", "--release", "--state", other).expect(0);
+        Result.run("verify", site.job(), "--shards", "0-3", "--release", "--state", other)
+                .expect(0);
         run(other, "bundle", site.job(), "--out", root.resolve("short.zip"));
         Files.writeString(site.job(), job);
-        assertThat(Result.run("verify", site.job(), "--state", other).expect(0).err()).contains("new bundle");
+        assertThat(Result.run("verify", site.job(), "--state", other).expect(0).err())
+                .contains("new bundle");
         FileTrees.deleteIfExists(other);
 
         run(other, "restore", "--bundle", root.resolve("short.zip"));

@@ -120,7 +120,8 @@ class LaterFieldsTest {
             for (int index = 0; index < written.size(); index++) {
                 assertHolds(today.path(index), written.path(index), path + "/" + index);
             }
-        } else {
+        } else if (!path.endsWith("/provisional")) {
+            // That flag is never read back. It follows from today's reader.
             assertThat(today.toString()).as(path).isEqualTo(written.toString());
         }
     }

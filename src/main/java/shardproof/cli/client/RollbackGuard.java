@@ -1,6 +1,5 @@
 package shardproof.cli.client;
 
-import java.util.Objects;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import java.nio.file.Path;
@@ -8,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

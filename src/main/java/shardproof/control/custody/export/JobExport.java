@@ -1,7 +1,5 @@
 package shardproof.control.custody.export;
 
-import java.util.Set;
-import shardproof.ledger.RemovedJobs;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableSortedMap;
@@ -11,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -31,6 +30,7 @@ import shardproof.job.Job;
 import shardproof.ledger.Deployment;
 import shardproof.ledger.HashChain;
 import shardproof.ledger.JobState;
+import shardproof.ledger.RemovedJobs;
 import shardproof.ledger.upgrade.OldExports;
 import shardproof.ledger.upgrade.Permit;
 import shardproof.rules.Release;

@@ -1,6 +1,5 @@
 package shardproof.control.custody.export;
 
-import shardproof.ledger.RemovedJobs;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.time.Instant;
@@ -12,6 +11,7 @@ import shardproof.certificate.Envelope;
 import shardproof.certificate.SigningKey;
 import shardproof.common.Json;
 import shardproof.ledger.HashChain;
+import shardproof.ledger.RemovedJobs;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.FormerCustody;
 import shardproof.task.JobContext;
@@ -55,8 +55,12 @@ public record SignedCustody(
         String chain = links.equals(HashChain.EMPTY) ? null : Json.MAPPER.writeValueAsString(links);
         String removed = gone.equals(RemovedJobs.NONE) ? null : Json.MAPPER.writeValueAsString(gone);
         var record = new CustodyRecord(
-                commitment(context, json, job, forgotten, chain, removed), context.job().name(), deployment, at);
-        return new SignedCustody(json, job, forgotten, chain, removed, key.sign(record.statement()), key.publicKeyPem());
+                commitment(context, json, job, forgotten, chain, removed),
+                context.job().name(),
+                deployment,
+                at);
+        return new SignedCustody(
+                json, job, forgotten, chain, removed, key.sign(record.statement()), key.publicKeyPem());
     }
 
     /** {@code trustedKeys} are PEM, or null to take its own word for its signer. */
@@ -122,7 +126,12 @@ public record SignedCustody(
     }
 
     private static String commitment(
-            JobContext context, String json, @Nullable String job, @Nullable String forgotten, @Nullable String chain, @Nullable String removed) {
+            JobContext context,
+            String json,
+            @Nullable String job,
+            @Nullable String forgotten,
+            @Nullable String chain,
+            @Nullable String removed) {
         if (removed != null) {
             return Json.sha256("shardproof custody 5", commitment(context, json, job, forgotten, chain, null), removed);
         }

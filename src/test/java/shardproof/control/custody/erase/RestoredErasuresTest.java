@@ -44,7 +44,8 @@ class RestoredErasuresTest extends OnErasures {
         Path before = new Auditor(site).bundle();
         eraseAndClose(0);
         var restore = new Request.Named<>(
-                "ticket", new Request.Import(site.call(new Request.Export("notes")).bytes()));
+                "ticket",
+                new Request.Import(site.call(new Request.Export("notes")).bytes()));
         site.write(archive(0), Row.all(0));
         restoreAnew(before);
         eraseAndClose(3);

@@ -1,7 +1,5 @@
 package shardproof.control.custody.export;
 
-import shardproof.control.Row;
-import shardproof.store.Place;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,8 +12,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
 import shardproof.control.Auditor;
+import shardproof.control.Row;
 import shardproof.control.Site;
 import shardproof.control.custody.erase.OnErasures;
+import shardproof.store.Place;
 
 /** No bundle sends a job back to an archive that it has left. */
 class RestoredMovesTest extends OnErasures {
@@ -118,7 +118,7 @@ class RestoredMovesTest extends OnErasures {
                 columns: {workspace: int, id: int, title: string, body: string}
                 key: [workspace, id]
                 source: {path: archive/}
-                archive: {path: cold/}
+                archive: {path: cold/, assume: [separate-copy]}
                 """);
         site.deletable(0);
         site.delete("archive");

@@ -1,6 +1,5 @@
 package shardproof.control.custody.release;
 
-import shardproof.ledger.RemovedJobs;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -41,6 +40,7 @@ import shardproof.job.JobFile;
 import shardproof.ledger.Command;
 import shardproof.ledger.HashChain;
 import shardproof.ledger.Ledger;
+import shardproof.ledger.RemovedJobs;
 import shardproof.log.local.LocalLog;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Custody;
@@ -857,7 +857,8 @@ class CertifiedRowsTest extends OnSite {
         return Json.bytes(JobExport.of(
                 old.state("notes"),
                 Custody.NONE,
-                HashChain.EMPTY, RemovedJobs.NONE,
+                HashChain.EMPTY,
+                RemovedJobs.NONE,
                 JobFile.load(site.path("job.yaml")).map(),
                 old.deployment(),
                 STAMP.at()));
