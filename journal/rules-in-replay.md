@@ -9,7 +9,7 @@
 | `Restore` | `EditRule` and `RestoreRule` join a bundle with the ledger. |
 | Those that grant or end obligations | `ReleaseRule.ledgerRefusal`, `ProofRule`, `MoveRule` and `AdviceRule` |
 
-Mending one of those rules changes what an old entry does, so it needs a new format, and the old rule must stay for old entries. That is how the ledger got twelve formats.
+Mending one of those rules changes what an old entry does, so it needs a new format, and the old rule must stay for old entries. That is how the ledger got thirteen formats.
 
 ## Options, all reasoned
 
