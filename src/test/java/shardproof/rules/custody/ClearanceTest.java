@@ -1,5 +1,6 @@
 package shardproof.rules.custody;
 
+import com.google.common.base.Predicates;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
@@ -19,7 +20,7 @@ class ClearanceTest {
     private static final List<Custody> LEDGER = List.of(Custody.NONE.plus(List.of(OWED)));
     private static final Map<Integer, String> VERDICTS = Map.of(0, "first", 1, "second");
     private static final Set<Clearance.Test> ALL = EnumSet.allOf(Clearance.Test.class);
-    private static final Predicate<Obligation> NONE = _ -> false;
+    private static final Predicate<Obligation> NONE = Predicates.alwaysFalse();
 
     @ParameterizedTest
     @EnumSource
