@@ -1,8 +1,8 @@
 package shardproof.rules.custody;
 
-import com.google.common.base.Predicates;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Predicates;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;

@@ -140,7 +140,7 @@ final class LastCopyStep {
 
     /** Notes the obligations that the footers of each shard's source excuse. */
     private List<Question> noteKept(List<Alike> doubtful, List<Question> questions) {
-        Map<LastCopyRule, BitSet> byRule = new IdentityHashMap<>();
+        IdentityHashMap<LastCopyRule, BitSet> byRule = new IdentityHashMap<>();
         Map<SourceTraits, LastCopyRule> rules = new HashMap<>();
         for (Question question : questions) {
             LastCopyRule rule = rules.computeIfAbsent(question.rule().traits(), _ -> question.rule());

@@ -286,7 +286,8 @@ class KeysAndReplicasTest {
         bucket("arc").objects().clear();
 
         assertThat(check(later)).isNull();
-        assertStoppedBy(later, "stray");
+        disabledKeys.add("stray");
+        assertThat(requireNonNull(check(later)).reason()).contains("cold/rows/1200", "KMS.DisabledException");
     }
 
     /** So a worker that lives for minutes can finish each task. A date that one task has found outlasts the next. */
