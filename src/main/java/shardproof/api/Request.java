@@ -161,10 +161,10 @@ public sealed interface Request<R> {
 
     /**
      * Removes a job with its state and scratch. It withdraws the job's certificates if all their files are still there,
-     * and refuses a job that would keep any open obligation.
+     * and refuses a job that would keep any open obligation. The reply has that withdrawal, if there is one.
      */
     @Route("/v1/forget")
-    record Forget(String name) implements Request<Reply.Done> {}
+    record Forget(String name) implements Request<Reply.Acted> {}
 
     /** An act that ends obligations, which it names either by their shards or by their ids. */
     sealed interface Ending extends Request<Reply.Acted> {

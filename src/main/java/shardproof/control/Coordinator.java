@@ -46,6 +46,7 @@ import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
 import shardproof.log.Log;
 import shardproof.rules.custody.Act;
+import shardproof.rules.custody.Obligation;
 import shardproof.task.Chunk;
 import shardproof.task.JobContext;
 import shardproof.task.Report;
@@ -309,15 +310,18 @@ public final class Coordinator implements Service {
         });
     }
 
-    private CompletableFuture<Reply.Done> forget(Caller caller, String job, @Nullable String name) {
+    private CompletableFuture<Reply.Acted> forget(Caller caller, String job, @Nullable String name) {
+        String id = name == null ? environment.randomId() : Obligation.idOf(name);
         JobState state = ledger.find(job);
         CompletableFuture<Optional<Act>> withdrawal =
                 state == null || state.temporary() || ledger.answerTo(name) != null
                         ? CompletableFuture.completedFuture(Optional.empty())
-                        : drivers.current(job).forgetting(caller).withdrawal();
-        CompletableFuture<Reply.Done> done = withdrawal
+                        : drivers.current(job).forgetting(caller).withdrawal(id);
+        CompletableFuture<Reply.Acted> done = withdrawal
                 .thenCompose(act -> intake.removals().remove(job, act.orElse(null), name))
-                .thenApply(removed -> new Reply.Done());
+                .thenApply(removed -> Optional.ofNullable(ledger.findAct(id))
+                        .map(act -> Statements.sign(Statements.signingKey(ledger), act))
+                        .orElseGet(() -> new Reply.Acted(null, null, null, null)));
         return repeatIfCancelled(caller, Set.of(job), done, () -> forget(caller, job, name));
     }
 

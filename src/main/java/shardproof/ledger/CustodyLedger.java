@@ -166,7 +166,7 @@ final class CustodyLedger {
                 own.obligations().forEach(owed -> erased.add(owed.home().folder()));
             }
             // A repeat of such a request gets its first answer.
-            for (Act act : own.acts()) {
+            for (Act act : (withdrawal != null && version >= Entry.LINKED ? own.after(withdrawal) : own).acts()) {
                 left = act.type() == Act.Type.WITHDRAW ? left.union(Custody.NONE.after(act)) : left;
             }
             left = left.remembering(Sets.filter(lasting.actIds(), id -> own.erasure(id) == null));

@@ -46,26 +46,6 @@ class OpenCommandsTest {
         assertThat(site.outcome()).isEqualTo("VERIFIED");
     }
 
-    @Test
-    @KnownBug("forget ends a certificate's obligation without a record")
-    void forgettingPrintsTheRecordOfItsAct() throws Exception {
-        Result forgotten = given(() -> {
-            writeTwoFiles();
-            site.run("verify", site.job()).expect(0);
-            site.run(
-                            "certificate",
-                            site.job(),
-                            "--shards",
-                            0,
-                            "--out",
-                            site.root().resolve("evidence"))
-                    .expect(0);
-            return site.run("forget", site.job()).expect(0);
-        });
-
-        assertThat(forgotten.out()).as("an act's id").containsPattern("[0-9a-f]{32}");
-    }
-
     /** Returns the first file of the source. */
     private Path releaseTwoFiles() throws Exception {
         Path first = writeTwoFiles();

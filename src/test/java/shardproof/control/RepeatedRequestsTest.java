@@ -59,6 +59,18 @@ class RepeatedRequestsTest extends OnSite {
     }
 
     @Test
+    void aRepeatedForgetGetsItsSignedWithdrawal() throws IOException {
+        var forget = named(new Request.Forget("notes"));
+        site.verify();
+        site.certificate(0);
+        Reply.Acted first = site.call(forget);
+        site.close();
+
+        assertThat(first.signed()).isNotNull();
+        assertThat(site.call(forget)).isEqualTo(first);
+    }
+
+    @Test
     void anImportWithoutAReleaseIsNotRefusedForTheJobThatItMade() {
         site.verify();
         var restore =
@@ -74,7 +86,7 @@ class RepeatedRequestsTest extends OnSite {
         site.verify();
         site.call(new Request.Forget("notes"));
 
-        assertThat(site.call(new Request.Forget("notes"))).isEqualTo(new Reply.Done());
+        assertThat(site.call(new Request.Forget("notes"))).isEqualTo(new Reply.Acted(null, null, null, null));
         assertThatThrownBy(() -> site.call(new Request.Forget("other"))).isInstanceOf(BadInputException.class);
     }
 

@@ -57,7 +57,7 @@ public final class Forgetting {
     }
 
     /** The act that goes with the job's removal, if it needs one. It fails with a {@link BadInputException} if the job must stay. */
-    public CompletableFuture<Optional<Act>> withdrawal() {
+    public CompletableFuture<Optional<Act>> withdrawal(String id) {
         List<Obligation> open = session.state().custody().obligations().stream()
                 .filter(Obligation::isOpen)
                 .toList();
@@ -73,7 +73,7 @@ public final class Forgetting {
             caller.requireWaiting();
             Command.Stamp stamp = session.environment.stamp(caller.name());
             var decree = new ActRule.Decree(
-                    session.environment.randomId(),
+                    id,
                     Act.Type.WITHDRAW,
                     session.job.name(),
                     stamp.by(),
