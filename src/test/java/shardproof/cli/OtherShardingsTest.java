@@ -100,7 +100,7 @@ class OtherShardingsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 1, 0", "1, 0, 3"})
+    @CsvSource({"0, 1, 0", "1, 0, 1"})
     void anArchiveThatIsTakenAsASourceMustKeepItsOrigins(int first, int second, int exitCode) throws Exception {
         for (int shard = 0; shard < 2; shard++) {
             site.write("src/shard=%d/a.parquet".formatted(shard), comments(shard, 0, 3));

@@ -6,15 +6,20 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
@@ -43,6 +48,8 @@ public final class TableRead {
 
     /** A read starts again after a restart or a fail-over, but not for ever. */
     private static final int MAX_RESTARTS = 3;
+
+    private static final Duration LONGEST_PAUSE = Duration.ofMinutes(5);
 
     final DatabaseTask.CountTable count;
     final boolean hashed;
@@ -153,6 +160,19 @@ public final class TableRead {
                         kept -> kept.result() instanceof DatabaseResult.SliceRead && shards.contains(kept.owner())))
                 .thenCompose(kept -> session.commit(
                         List.copyOf(kept.keySet()), part -> new TaskCommand.Forget(job, part, List.of())));
+    }
+
+    /** The same for each shard whose read has stood still for longer than a fail-over takes, since nobody waited for it meanwhile. */
+    public static CompletableFuture<Void> forgetAbandonedSlices(Session session, Collection<Integer> shards) {
+        Map<Integer, Long> lastRead = new HashMap<>();
+        session.ledger.results(session.job.name()).values().stream()
+                .filter(kept -> kept.result() instanceof DatabaseResult.SliceRead)
+                .forEach(kept -> lastRead.merge(kept.owner(), kept.readAtMillis(), Math::max));
+        long since = session.environment.clock().millis() - LONGEST_PAUSE.toMillis();
+        Set<Integer> abandoned = shards.stream()
+                .filter(shard -> lastRead.getOrDefault(shard, since) < since)
+                .collect(Collectors.toSet());
+        return abandoned.isEmpty() ? Futures.done() : forgetSlices(session, abandoned);
     }
 
     /** Why a read has failed. The only work object that it needs is the shard map. */

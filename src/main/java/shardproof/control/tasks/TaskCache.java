@@ -17,6 +17,7 @@ import shardproof.ledger.TaskCommand;
 import shardproof.task.Assignment;
 import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
+import shardproof.task.DatabaseResult;
 import shardproof.task.ProofTask;
 import shardproof.task.Report;
 import shardproof.task.Result;
@@ -72,7 +73,18 @@ public final class TaskCache {
     }
 
     CompletableFuture<Result> runOnce(String id, int owner, Task<?> task) {
-        return runOnce(id, owner, task, result -> results.keep(id, new KeptResult(owner, result)));
+        return runOnce(
+                id,
+                owner,
+                task,
+                result -> results.keep(
+                        id,
+                        new KeptResult(
+                                owner,
+                                result,
+                                result instanceof DatabaseResult.SliceRead
+                                        ? session.environment.clock().millis()
+                                        : 0)));
     }
 
     /** The same for a caller that keeps the result itself. {@code keep} gets a new result once, however many have asked. */

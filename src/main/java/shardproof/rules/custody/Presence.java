@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 
-/** What a look for an obligation's rows has shown. Only {@link Found} helps a permission, and only {@link Absent} may advise giving rows up. */
+/** What a look for an obligation's rows has shown. Only {@link Found} helps a permission, and {@link Unknown} never advises giving rows up. */
 public sealed interface Presence {
     Presence ABSENT = new Absent(null);
 
@@ -13,6 +13,9 @@ public sealed interface Presence {
 
     /** @param fleeting if the rows are there now, why they may not last for as long as they are owed */
     record Absent(@Nullable String fleeting) implements Presence {}
+
+    /** The archive has more rows than are owed, and nothing tells the later ones from the owed ones until its job has a top-up. */
+    record Mixed() implements Presence {}
 
     /** The look has failed, and says nothing of the rows. */
     record Unknown(String folder, Refusal cause) implements Presence {

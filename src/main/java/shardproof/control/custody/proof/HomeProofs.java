@@ -266,11 +266,17 @@ public final class HomeProofs {
                             .thenCompose(ids -> prover.byUnchangedFiles(files, record -> ids.contains(record.id())))
                             .thenCompose(done ->
                                     prover.byReading(files, Prover.Picks.BOTH, new Readings(layout)::own, Map.of()))
-                            .thenRun(() -> group.forEach(obligation -> Stream.ofNullable(
-                                            prover.proofOf(Objects.requireNonNull(lineages.get(obligation))
-                                                    .getFirst()
-                                                    .id()))
-                                    .forEach(proof -> found.put(obligation, new HomeExpiry.Held(files, proof)))));
+                            .thenRun(() -> group.forEach(obligation -> {
+                                String id = Objects.requireNonNull(lineages.get(obligation))
+                                        .getFirst()
+                                        .id();
+                                Prover.Proof proof = prover.proofOf(id);
+                                if (proof != null) {
+                                    found.put(obligation, new HomeExpiry.Held(files, proof));
+                                } else if (prover.hasMoreRows(id)) {
+                                    seen.putIfAbsent(obligation.id(), new Presence.Mixed());
+                                }
+                            }));
                 })
                 .thenApply(done -> found);
     }

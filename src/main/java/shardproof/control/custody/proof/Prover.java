@@ -208,6 +208,13 @@ final class Prover {
         return requireNonNull(searches.get(id)).proof;
     }
 
+    /** Whether a read has found more rows in the scope of this id's record than its latest digest has. */
+    boolean hasMoreRows(String id) {
+        Search search = requireNonNull(searches.get(id));
+        Digest latest = search.lineage.getLast().digest();
+        return latest != null && search.counts.values().stream().anyMatch(rows -> rows > latest.count());
+    }
+
     List<Proof> proofs() {
         return searches.values().stream()
                 .flatMap(search -> Stream.ofNullable(search.proof))

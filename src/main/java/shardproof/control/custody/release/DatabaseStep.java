@@ -195,6 +195,13 @@ final class DatabaseStep {
         return reads.isEmpty() ? Futures.done() : TableRead.forgetSlices(session, reads.keySet());
     }
 
+    /** A client may send the same request again at any time, and rows can change before that. Reads under way still add slices. */
+    void abandon() {
+        var _ = forgetSlices();
+        var _ = CompletableFuture.allOf(reads.values().toArray(CompletableFuture<?>[]::new))
+                .handle((_, _) -> forgetSlices());
+    }
+
     /**
      * The gate's listing then voids the verdict if a slice has changed. It takes released slices for gone, however the job
      * now reads them, so those are held to their digests here.

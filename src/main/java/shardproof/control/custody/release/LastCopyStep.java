@@ -260,6 +260,10 @@ final class LastCopyStep {
         }
         String fleeting = found.of(named) instanceof Presence.Absent absent ? absent.fleeting() : null;
         Refusal plain = question.rule().refusal(alike.each(named), fleeting);
+        String late = found.of(named) instanceof Presence.Mixed
+                ? "the archive of the job " + named.job()
+                        + " has more rows than it owes, so first give that job a top-up of any late rows, since otherwise "
+                : "";
         Collection<Obligation> atRisk = Collections2.filter(unproved, question.concerns()::test);
         String doubt = owing.doubtOf(named)
                 .map(act -> ". Audit that job first: " + act.finding())
@@ -274,6 +278,7 @@ final class LastCopyStep {
                         named.job(),
                         atRisk,
                         question.rule().lostColumns(alike.first()),
-                        found.unknownAmong(atRisk).orElseGet(() -> plain.withReason(move + plain.reason() + doubt))));
+                        found.unknownAmong(atRisk)
+                                .orElseGet(() -> plain.withReason(late + move + plain.reason() + doubt))));
     }
 }

@@ -65,6 +65,10 @@ final class Patience {
         cleanUp = step;
     }
 
+    boolean callerHasLeft() {
+        return caller.left().getAsBoolean();
+    }
+
     /** Throws if the caller has been told that there is no answer, or has left. */
     void require() {
         if (givenUp != null) {

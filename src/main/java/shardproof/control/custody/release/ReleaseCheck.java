@@ -20,6 +20,7 @@ import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.common.Sha256;
+import shardproof.control.database.TableRead;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.LocalSources;
 import shardproof.control.runtime.Futures;
@@ -134,6 +135,10 @@ public final class ReleaseCheck {
                 return await(outcomes());
             }
             throw new UnavailableException("the stores cannot be read: " + failure.getMessage());
+        } finally {
+            if (patience.callerHasLeft()) {
+                databases.abandon();
+            }
         }
     }
 
@@ -181,6 +186,7 @@ public final class ReleaseCheck {
                     .map(Request.Claim::shard)
                     .distinct()
                     .toList()));
+            patience.await(TableRead.forgetAbandonedSlices(session, shards));
             patience.await(databases.compare(shards));
         }
     }

@@ -136,7 +136,7 @@ class UnreleasedLossesTest extends OnSite {
         requireVerified(site.verifyAs(LOSSY));
 
         site.store.places.put(home, Place.ofEndpoint(URI.create("https://replica.example")));
-        assertThat(site.release(0, null).code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+        assertThat(site.release(0, null).code()).isEqualTo(Code.PLACE_DIFFERS);
         site.store.places.remove(home);
         requirePassed(site.release(0, null));
     }

@@ -104,6 +104,19 @@ class FailedLooksTest extends OnSite {
                 .allSatisfy(owed -> assertThat(owed.home()).contains("/cold/"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRefusalTellsLateRowsFromALoss(boolean late) throws IOException {
+        verifyAnotherTable();
+        site.delete("state/work/scratch");
+        site.write(Site.archive(3), late ? Row.range(3, 1, 50) : Row.range(3, 1, 1));
+
+        Reply.Outcome outcome = site.check(0, null);
+
+        assertThat(outcome.code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+        assertThat(String.valueOf(outcome.refusal()).contains("top-up")).isEqualTo(late);
+    }
+
     private void verifyAnotherTable() throws IOException {
         site.verifyAndRelease();
         site.write("copy/all", Row.range(3, 100, 101));
