@@ -36,7 +36,7 @@ We first thought that a verdict could never outlast another job's closing, since
 ## Every audit asks the lists
 
 A shard whose digest was an admitted record's used to need no look, so any error among the remainders could pass an erased row. `Examination` now asks for each shard that a closed list concerns.
-That reads the key and the selecting columns of the shard's files once more, and hashes no whole row unless one is back. COST
+That reads the key and the selecting columns of the shard's files once more, and hashes no whole row unless one is back.
 
 It also turned two needless refusals of a top-up into failures of a sound audit, so a value that a later redaction has written is now [no return](bugs/second-redaction-looks-like-return.md).
 

@@ -74,7 +74,6 @@ class OpenOperatorMovesTest {
     }
 
     @Test
-    @KnownBug("an audit passes the rows as they were at the gate, although an acceptance has covered a late one")
     void anAcceptedLateRowIsOwedDuringARedaction() {
         holds("START 2 103, DEFAULT 0 104, ERASE 0 89, TOP_UP 2 49, MEND 2 118");
     }

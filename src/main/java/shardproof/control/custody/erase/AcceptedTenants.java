@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.control.custody.proof.ScannedArchive;
@@ -20,6 +22,7 @@ import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.OutdatingRule;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.Remainder;
@@ -66,9 +69,12 @@ final class AcceptedTenants {
                 .thenCompose(closest -> closest.isEmpty()
                         ? completedFuture(false)
                         : owedPartOf(closest.get(), now, pending)
-                                .thenCompose(left -> unerased(left, now)
-                                        .thenCompose(
-                                                stored -> take(closest.get(), left, stored.orElse(null), now, pending)))
+                                .thenCompose(
+                                        left -> (erasuresAbove(left.record()).isEmpty()
+                                                        ? unerased(left, now)
+                                                        : completedFuture(Optional.<Changed>empty()))
+                                                .thenCompose(stored ->
+                                                        take(closest.get(), left, stored.orElse(null), now, pending)))
                                 .thenApply(done -> true));
     }
 
@@ -89,6 +95,21 @@ final class AcceptedTenants {
                                         && isUpToDate(record, pending)
                                         && Remainder.of(record).erasures().containsAll(erasures))
                         .thenApply(found -> found.orElse(closest));
+    }
+
+    /**
+     * The open erasures through whose remainders alone a verdict holds the obligation's rows. A record in its place has to rest on
+     * those itself, since only one that stands in for the obligation keeps that from passing without the accepted rows.
+     */
+    private Set<String> erasuresAbove(Provable record) {
+        Heir inItsPlace = Heir.remainder("", record, requireNonNull(record.digest()), record.home(), Remainder.NONE)
+                .alsoOf(ErasureRule.twinsOf(custody, record));
+        return OutdatingRule.obligationsProvedBy(custody, inItsPlace).contains(owed.id())
+                ? Set.of()
+                : custody.lineage(owed).stream()
+                        .filter(each -> custody.lineage(each).contains(record))
+                        .flatMap(each -> Remainder.of(each).erasures().stream())
+                        .collect(Collectors.toSet());
     }
 
     /** The same rows before the open erasures, if they have a tally. */
@@ -119,7 +140,9 @@ final class AcceptedTenants {
                         : !stored.differs())) {
             return Futures.done();
         }
-        return resting(left, stored, now).thenCompose(resting -> {
+        Set<String> above = erasuresAbove(left.record());
+        return resting(left, stored, now).thenCompose(own -> {
+            Remainder resting = own.plus(Remainder.untouchedBy(above)).forgetting(above);
             Digest taken = resting.takenBy(resting.erasures());
             AcceptedRows.Pair made = accepted.owe(
                     accepted.heir(
@@ -127,7 +150,9 @@ final class AcceptedTenants {
                             named.terms(),
                             left.rows(),
                             resting,
-                            ErasureRule.twinsOf(custody, left.record())),
+                            Sets.union(
+                                    ErasureRule.twinsOf(custody, left.record()),
+                                    above.isEmpty() ? Set.of() : Set.of(owed.id()))),
                     stored != null
                             ? stored.rows()
                             : taken == null ? null : left.rows().plus(taken),
