@@ -34,12 +34,6 @@ class LastMomentWriteTest {
             sleep 0.05
             """;
 
-    /** Runs a command just before the script's first call of a program for the file. */
-    private static final String BEFORE = """
-            %1$s() { if [[ $* == *deleting-* || $* == *./a* ]] && mkdir "$TMPDIR/once" 2> /dev/null; then %2$s; fi; command %1$s "$@"; }
-            export -f %1$s
-            """;
-
     @TempDir
     Path root;
 
@@ -53,7 +47,13 @@ class LastMomentWriteTest {
             rm | true                          | ''
             """)
     void aWriteAfterTheLastLookStays(String program, String write, String left) throws Exception {
-        assertThat(String.join(" ", run(BEFORE.formatted(program, write)))).isEqualTo(left);
+        // The write comes just before the script's first call of the program for the file.
+        String wrapper = """
+                %1$s() { if [[ $* == *deleting-* || $* == *./a* ]] && mkdir "$TMPDIR/once" 2> /dev/null; then %2$s; fi; command %1$s "$@"; }
+                export -f %1$s
+                """.formatted(program, write);
+
+        assertThat(String.join(" ", run(wrapper))).isEqualTo(left);
     }
 
     @Test
