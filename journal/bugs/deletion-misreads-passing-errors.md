@@ -8,6 +8,8 @@
 
 **Fix.** One function says whether an error may pass. A listing is then repeated, up to six times in about a minute. A deletion is never just repeated: what it left is listed again first, since a store may ignore the conditions. If the versions cannot be listed for any reason, after a deletion that made markers, the script stops with 1.
 
+**A wrong guess,** which a new tester (a model) found. The first fix took the CLI's "reached max retries", and its status 255, for a passing error. With `AWS_MAX_ATTEMPTS=1` every error has that note, so a rejected time was sent seven times and nothing was deleted. Only the error's code or a lost connection counts now.
+
 **Cost.** An account without `s3:ListBucketVersions` used to get a warning, and now deletes only one page in each lane.
 
 **Tests.** `GuardedDeletionTest.versionsThatCannotBeListedAreNotTakenForAbsent` and `aPassingErrorCostsNeitherTheDeletionNorItsCondition`.

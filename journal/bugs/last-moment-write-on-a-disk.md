@@ -16,6 +16,8 @@
 | A lease, which the kernel refuses while anybody has the file open for writing | Bash cannot take one, and it needs the file's owner. |
 | One look for writers at the start | It misses an exporter that opens the file later and waits for its query. |
 
+**The fix caused a refusal,** which a new tester (a model) found. A writer that only kept the file open had it renamed and put back, and so stranded the shard. The script now also looks for writers once at its start, and leaves their files untouched.
+
 Lanes ignore `TERM` and `HUP` between the renaming and the removal, so only `KILL` or a power loss leaves such a name.
 
 **Cost.** Each file takes four more processes, one of which looks through all open files of the machine. 300 tiny files took 11.8 and 14.5 s of CPU, against 4.4 and 4.3 s before, in turn on a busy machine. Hashing outweighs that from about 20 MB a file.

@@ -294,7 +294,8 @@ class GuardedDeletionTest {
     @CsvSource({
         "'write_again; jq \"{Errors: .Delete.Objects}\" \"$request\"', stopped a",
         "'write_again; return 254', stopped a",
-        "'return 254', ''"
+        "'return 254', ''",
+        "'echo \"An error occurred (NotImplemented) (reached max retries: 0)\" >&2; return 255', ''"
     })
     void theTimeIsAConditionUnlessTheStoreRejectsIt(String answer, String left) throws Exception {
         Map<String, String> environment = environmentOf(Server.MINIO);

@@ -62,6 +62,21 @@ class LastMomentWriteTest {
     }
 
     @Test
+    void andOneByAWriterThatOpensItWhileTheScriptRuns() throws Exception {
+        assertThat(run("""
+                        mv() { [[ $2 != ./a ]] || exec 7>> a; command mv "$@"; }
+                        rm() { [[ $2 != ./deleting-* ]] || echo late >&7; command rm "$@"; }
+                        export -f mv rm
+                        """)).containsExactly("stopped", "a:verified");
+    }
+
+    @Test
+    void aFileWhoseWriterWritesNothingIsDeletedOnceThatHasClosedIt() throws Exception {
+        assertThat(run("exec 7>> source/a\n", "exec 7>&-; delete-released list\n"))
+                .containsExactly("stopped");
+    }
+
+    @Test
     void aReaderDoesNotStopTheDeletion() throws Exception {
         assertThat(run("exec 7< source/a\n")).isEmpty();
     }
