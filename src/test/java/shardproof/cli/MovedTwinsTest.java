@@ -2,6 +2,8 @@ package shardproof.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,6 +50,22 @@ class MovedTwinsTest {
         write("src/1/late", 8);
         write("arc/late", 8);
         describe("7,0\n2,1\n8,1\n", 0, 2);
+
+        site.run("verify", site.job(), "--shard", 1, "--release").expect(0);
+    }
+
+    @Test
+    void norDoesItOnceTheMapOfAReleaseIsLost() throws Exception {
+        write("src/0/first", 7);
+        site.run("withdraw", site.job(), "--shards", 0, "--reason", "not used").expect(0);
+        site.run("verify", site.job(), "--shard", 0, "--release").expect(0);
+        describe("7,0\n2,1\n8,1\n", 1, 1);
+        site.run("verify", site.job()).expect(0);
+        MoreFiles.deleteRecursively(root.resolve("state/work"), RecursiveDeleteOption.ALLOW_INSECURE);
+        write("src/1/late", 8);
+        write("arc/late", 8);
+        describe("7,0\n2,1\n8,1\n", 1, 2);
+        site.run("verify", site.job());
 
         site.run("verify", site.job(), "--shard", 1, "--release").expect(0);
     }

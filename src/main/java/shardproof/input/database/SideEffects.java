@@ -75,7 +75,7 @@ final class SideEffects {
                 : new Refusal(
                         Code.DATABASE_SIDE_EFFECT,
                         "rows of " + table.label() + " refer to each other through " + Sql.list(keys, FileFault::quote)
-                                + ", and a script deletes one slice of them at a time. Use --sql drop, or give --sql-allow NAME for"
+                                + ", and a script deletes one slice of them at a time. Give --sql-allow NAME for"
                                 + " a key that you will remove before you run the script, or by which no row refers to an earlier one.");
     }
 

@@ -117,7 +117,7 @@ public record SecondCopyRule(Custody custody, Terms terms, String hashKey) {
                 .findFirst()
                 .map(owed -> new Refusal(
                         Code.UNACCOUNTED,
-                        "the shard rule or map has changed, so this shard may now have the rows of %s. %s, so give the job its earlier rule or map again%s"
+                        "the shard rule or map has changed, so this shard may now have the rows of %s. %s, so give the job its earlier rule or map again, or restore a bundle if the work store has lost that map%s"
                                 .formatted(SharedCopyRule.nameOf(owed), WHY, SharedCopyRule.withdrawal(owed))))
                 .orElse(null);
     }

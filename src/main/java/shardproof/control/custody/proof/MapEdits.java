@@ -1,6 +1,7 @@
 package shardproof.control.custody.proof;
 
 import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -80,11 +81,15 @@ public final class MapEdits {
 
     /** The shards of an earlier placing that may have given a value to another. It reads the evidence area. */
     public static Set<Integer> losing(Placing then, Job job, EvidenceStore evidence) {
-        return since(then, job, evidence).losing();
+        return since(then, job, Set.of(), evidence).losing();
     }
 
-    /** The move from an earlier placing to the job's, or the worst one if they cannot be compared. It reads the evidence area. */
-    public static Placing.Move since(Placing then, Job job, EvidenceStore evidence) {
+    /**
+     * The move from an earlier placing to the job's, or the worst one if they cannot be compared. It reads the evidence area.
+     *
+     * @param released the shards from which no edit was allowed to take a value
+     */
+    public static Placing.Move since(Placing then, Job job, Set<Integer> released, EvidenceStore evidence) {
         Placing.Move move;
         try {
             move = then.column().equals(job.shardColumn()) ? move(then, null, job, null, evidence) : null;
@@ -96,7 +101,7 @@ public final class MapEdits {
                 ? move
                 : new Placing.Move(
                         then,
-                        ContiguousSet.closedOpen(0, then.shardCount()),
+                        Sets.difference(ContiguousSet.closedOpen(0, then.shardCount()), released),
                         ContiguousSet.closedOpen(0, job.shardCount()));
     }
 

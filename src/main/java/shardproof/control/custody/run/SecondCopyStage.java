@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -65,11 +66,12 @@ record SecondCopyStage(ScanStage sides, CompareStage stage) {
     /** From each placing under which rows are owed to the job's. */
     private CompletableFuture<List<Placing.Move>> moves() {
         Session session = sides.session();
+        Set<Integer> released = sides.listing().state().lastReleases().keySet();
         EvidenceStore evidence = session.environment.evidence();
         return Futures.each(
                 rule().formerPlacings(),
-                placing ->
-                        sides.failures().watch(session.offLoop(() -> MapEdits.since(placing, session.job, evidence))));
+                placing -> sides.failures()
+                        .watch(session.offLoop(() -> MapEdits.since(placing, session.job, released, evidence))));
     }
 
     private CompletableFuture<ShardComparison> review(
