@@ -6,7 +6,7 @@
 
 **Cause.** The gate took a source for deleted if its job's last listing had no data file.
 
-**Fix.** The gate lists that folder again. A disk that cannot be listed at its place counts as still there. For a bucket that does not answer, the last listing stands, since no mount could be serving it.
+**Fix.** The gate lists that folder again. A folder that cannot be listed at its place counts as still there. At first the last listing stood for a bucket that failed, but a tester (a model) pointed out that a mount may have keys which the workers lack.
 
 **Option that lost.** Never believing a deletion would read the manifests of every old release at each gate, and refuse a download that kept its times for good.
 

@@ -16,7 +16,6 @@ import shardproof.job.Layout;
 import shardproof.ledger.JobState;
 import shardproof.rules.PlaceRule;
 import shardproof.rules.custody.Obligation;
-import shardproof.store.Stores;
 import shardproof.task.ProbeTask;
 
 /** Confirms that the files which obligations cover are gone. Their job's last listing may have met a disk that was away. */
@@ -36,7 +35,7 @@ final class DeletedSources {
                 .thenApply(left -> left.stream().flatMap(Optional::stream).toList());
     }
 
-    /** A store that does not answer serves no mount either, so its last listing stands. A disk that is not here may be served elsewhere. */
+    /** A folder that these workers cannot list may still be served by another machine. */
     private CompletableFuture<Boolean> isGone(Obligation owed) {
         JobState owner = session.ledger.find(owed.job());
         if (owner == null || !CoveredTwins.isDeleted(owner, owed)) {
@@ -47,7 +46,7 @@ final class DeletedSources {
                 new ProbeTask.FindSourceFile(
                         owner.job(), owed.shard(), folder, new PlaceRule(owner.job(), owner.pins()).of(owed.shard())),
                 task -> TaskFailures.ignore(
-                        session.run(task).thenApply(found -> found.names().isEmpty()), Stores.isRemote(folder)));
+                        session.run(task).thenApply(found -> found.names().isEmpty()), false));
     }
 
     /** The deepest that holds all covered files. */
