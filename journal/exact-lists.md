@@ -27,16 +27,17 @@ A job that has no copy must still be able to accept a row.
 
 | Option | Why it lost or won |
 |---|---|
-| It adopts a copy | Once the keeper folds its lists, the copy no longer hides the original, and a sound audit fails for no visible reason. |
+| It adopts a copy, which hides the list of that id | Once the keeper folds its lists, the copy no longer hides the original, and a sound audit fails for no visible reason. |
 | Each acceptance changes every copy | A state of 0.9.0 in which only one job has accepted a row would newly fail. |
-| **A job goes by its own copy, and otherwise changes the keepers'** | Chosen. An acceptance is therefore limited to its job's range. |
+| It changes the keepers' copies | We built this first, and [a tester broke it](bugs/later-job-accepts-for-erasing-job.md) in two ways. |
+| **It adopts a copy, whose pieces hide the same pieces of any borrowed list** | Chosen. Pieces keep their names when lists are folded. An acceptance is limited to its job's range. |
 
 We first thought that a verdict could never outlast another job's closing, since the files change. A folder that is moved aside and back keeps its versions, so a first gate asks the lists too, where another job keeps any.
 
 ## Every audit asks the lists
 
 A shard whose digest was an admitted record's used to need no look, so any error among the remainders could pass an erased row. `Examination` now asks for each shard that a closed list concerns.
-That reads the key and the selecting columns of the shard's files once more, and hashes no whole row unless one is back.
+That reads the key and the selecting columns of the shard's files once more, and hashes no whole row unless one is back. Its time was not measured.
 
 It also turned two needless refusals of a top-up into failures of a sound audit, so a value that a later redaction has written is now [no return](bugs/second-redaction-looks-like-return.md).
 

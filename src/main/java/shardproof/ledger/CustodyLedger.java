@@ -21,7 +21,6 @@ import shardproof.row.Column;
 import shardproof.rules.Decision;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.AdviceRule;
-import shardproof.rules.custody.ClosedLists;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.ForgottenRule;
@@ -327,7 +326,8 @@ final class CustodyLedger {
                 .forEach(jobs.unswept::remove);
         jobs.lasting().forEach(job -> job.custody.subtract(command));
         left = left.after(Proofs.ofHeirs(command.remainders()));
-        command.relisted().forEach(lists -> relist(command.jobs().getFirst(), lists, version));
+        command.relisted()
+                .forEach(lists -> change(command.jobs().getFirst(), custody -> custody.replacingLists(lists)));
         Stream.ofNullable(command.unlisted())
                 .forEach(rows -> change(command.jobs().getFirst(), custody -> custody.withUnlisted(rows)));
         Erasure opened = command.opened();
@@ -337,17 +337,6 @@ final class CustodyLedger {
         }
         spreadErasures(version);
         return Outcome.APPLIED;
-    }
-
-    /** A job that has no copy of a list accepts its rows in those of the jobs that have one. */
-    private void relist(String accepting, ClosedLists.Replacement lists, int version) {
-        JobLedger job = jobs.find(accepting);
-        if (version < Entry.LINKED
-                || (job != null && job.owed().closedLists().all().containsAll(lists.before()))) {
-            change(accepting, custody -> custody.replacingLists(lists));
-        } else {
-            changeAll(custody -> custody.replacingLists(lists));
-        }
     }
 
     /** Whoever has a remainder keeps the erasures on which it rests, so that it ends with them, and a bundle has both. */

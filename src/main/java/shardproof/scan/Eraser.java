@@ -58,14 +58,13 @@ public final class Eraser implements AutoCloseable {
     public record Fate(Set<Integer> selecting, Set<Integer> changing, Set<Integer> unfinished) {}
 
     /**
-     * With a list, the selector only names the columns from which its entries were hashed.
+     * With a list, the selector only names the columns from which its entries were hashed. Rules come in the order of their erasures.
      *
      * @param closed whether it looks for rows that are back, and so frees none
-     * @param rank greater for a later erasure, and equal where the order is not known
      */
-    public record Rule(Selector selector, @Nullable RowList list, boolean closed, int rank) {
+    public record Rule(Selector selector, @Nullable RowList list, boolean closed) {
         public Rule(Selector selector, @Nullable RowList list) {
-            this(selector, list, false, 0);
+            this(selector, list, false);
         }
 
         private Set<String> columns() {
@@ -86,7 +85,7 @@ public final class Eraser implements AutoCloseable {
      */
     public Eraser(List<Rule> given, List<Column> hashed, ReadOptions options, Job layout) {
         rules = given.stream()
-                .map(each -> new Rule(each.selector.in(layout), each.list, each.closed, each.rank))
+                .map(each -> new Rule(each.selector.in(layout), each.list, each.closed))
                 .toList();
         columns = new ArrayList<>(hashed);
         hashedColumns = hashed.size();
@@ -289,12 +288,9 @@ public final class Eraser implements AutoCloseable {
     }
 
     private boolean isWrittenSince(int closed, RowReader.Batch batch, int row, int column) throws FileFault {
-        for (int index = 0; index < rules.size(); index++) {
+        for (int index = closed + 1; index < rules.size(); index++) {
             RowSelector later = selectors.get(index);
-            if (rules.get(index).rank >= rules.get(closed).rank
-                    && rules.get(index).list != null
-                    && later.isRedacted(batch, row, column)
-                    && later.selects(batch, row)) {
+            if (rules.get(index).list != null && later.isRedacted(batch, row, column) && later.selects(batch, row)) {
                 return true;
             }
         }

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.ImmutableSortedSet;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -68,17 +67,43 @@ public record ListIndex(List<Section> sections) {
         }
     }
 
-    /** One index for all these sections. Those that differ only in their pieces become one. */
+    /** One index for all these sections, oldest first. Those that differ only in their pieces become one, unless their order matters. */
     public static ListIndex of(List<Section> sections) {
-        Map<Section, List<Piece>> alike = new LinkedHashMap<>();
-        for (Section section : sections) {
-            alike.computeIfAbsent(section.with(List.of(), section.accepted), _ -> new ArrayList<>())
-                    .addAll(section.pieces);
+        List<Section> merged = new ArrayList<>();
+        for (Section next : sections) {
+            int place = merged.size() - 1;
+            while (place >= 0 && !areAlike(merged.get(place), next) && !areOrdered(merged.get(place), next)) {
+                place--;
+            }
+            if (place < 0 || !areAlike(merged.get(place), next)) {
+                merged.add(next.with(List.of(), next.accepted));
+                place = merged.size() - 1;
+            }
+            merged.set(
+                    place,
+                    next.with(
+                            Stream.concat(merged.get(place).pieces.stream(), next.pieces.stream())
+                                    .distinct()
+                                    .toList(),
+                            next.accepted));
         }
-        return new ListIndex(alike.entrySet().stream()
-                .map(each ->
-                        each.getKey().with(each.getValue().stream().distinct().toList(), each.getKey().accepted))
-                .toList());
+        return new ListIndex(List.copyOf(merged));
+    }
+
+    private static boolean areAlike(Section one, Section other) {
+        return one.withoutPieces().equals(other.withoutPieces()) && one.accepted.equals(other.accepted);
+    }
+
+    /** Whether one may have written a value that the other lists. Only the later one says whether a row may have it. */
+    private static boolean areOrdered(Section one, Section other) {
+        return !one.shape.selection().set().equals(other.shape.selection().set())
+                && (writesInto(one, other) || writesInto(other, one));
+    }
+
+    private static boolean writesInto(Section one, Section other) {
+        return one.shape
+                .redactedAmong(other.shape.selection().named(), other.shape.settings())
+                .isPresent();
     }
 
     public static ListIndex parse(byte[] stored) {

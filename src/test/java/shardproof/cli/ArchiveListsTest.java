@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,6 +80,71 @@ class ArchiveListsTest extends OnCsvArchive {
         put(source + "/late.csv", "3,7,2023,b");
         put(from + "/late.csv", "3,7,2023,b");
         assertThat(outcome(move)).isEqualTo("VERIFIED");
+    }
+
+    @Test
+    void anAcceptanceHoldsForItsJobOnly() throws IOException {
+        Path first = job("a", COLUMNS, "ws, id", "arc/", "");
+        put("arc/one.csv", "1,1,2023,a");
+        put("arc/three/a.csv", "3,1,2023,b");
+        release(first, "1,1,2023,a 3,1,2023,b").expect(0);
+        eraseTenant(first);
+        Path later = job("b", COLUMNS, "ws, id", "arc/", "");
+        release(later, "1,1,2023,a").expect(0);
+        put("arc/again.csv", "3,1,2023,b");
+        accept(later);
+
+        run("audit", later).expect(0);
+        export(first, "3,1,2023,b");
+        assertThat(outcome(first)).isEqualTo(DIFFER);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"posts", "notes"})
+    void aMigrationIsHeldAgainstTheListsOfItsOwnTable(String table) throws IOException {
+        Path posts = job("posts", COLUMNS, "ws, id", "lake/{*}/table=posts/", "");
+        put("lake/a/table=posts/one.csv", "1,1,2023,a");
+        put("lake/a/table=posts/three.csv", "3,1,2023,b");
+        release(posts, "1,1,2023,a 3,1,2023,b").expect(0);
+        erase(posts, "ws 3").expect(0);
+        delete("lake/a/table=posts/three.csv");
+        assertThat(openAfterAudit(posts)).isZero();
+        String kept = table.equals("posts") ? "1,1,2023,a" : "1,1,2023,note";
+        put("lake/a/table=%s/one.csv".formatted(table), kept);
+        put("lake/a/table=%s/three.csv".formatted(table), "3,1,2023,b");
+        Path move = job("move", COLUMNS, "ws, id", "new/", "");
+        write("move-rows.csv", "shard,rows\n0,2\n");
+        Files.writeString(move, Files.readString(move).replace("path: move/", "path: 'lake/{*}/table=" + table + "/'"));
+        put("new/all.csv", kept + " 3,1,2023,b");
+
+        if (table.equals("posts")) {
+            run("verify", move, "--release", "--shards", 0).expect(1);
+            accept(move);
+        }
+        run("verify", move, "--release", "--shards", 0).expect(0);
+        run("audit", move).expect(0);
+    }
+
+    @Test
+    void aForgottenJobLendsItsListOnlyToItsOwnArchive() throws IOException {
+        Path posts = released();
+        eraseTenant(posts);
+        Path notes = job("notes", COLUMNS, "ws, id", "notes-archive/", "");
+        put("notes-archive/a.csv", "3,1,2023,b");
+        release(notes, "3,1,2023,b").expect(0);
+        for (String name : List.of("y2023", "notes")) {
+            run("retire", root.resolve(name + ".yaml"), "--shards", 0, "--reason", "done")
+                    .expect(0);
+            run("forget", root.resolve(name + ".yaml")).expect(0);
+        }
+
+        Path again = job("again", COLUMNS, "ws, id", "notes-archive/", "");
+        export(again, "3,1,2023,b");
+        assertThat(outcome(again)).isEqualTo("VERIFIED");
+        put("arc/three/a.csv", "3,1,2023,b");
+        Path back = job("back", COLUMNS, "ws, id", "arc/", "");
+        export(back, "1,1,2023,a 1,2,2024,c 3,1,2023,b");
+        assertThat(outcome(back)).isEqualTo(DIFFER);
     }
 
     @Test

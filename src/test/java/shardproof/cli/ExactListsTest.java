@@ -233,6 +233,30 @@ class ExactListsTest extends OnCsvArchive {
     }
 
     @Test
+    void aFoldedListKnowsARowThatWasRedactedAndThenDeleted() throws IOException {
+        Path job = job("j", "ws:int id:int body:string", "ws, id", "arc/", "");
+        String others = "2,1,a 4,1,a 5,1,a 6,1,a 7,1,a 8,1,a";
+        put("arc/one.csv", "1,1,a");
+        put("arc/others.csv", others);
+        put("arc/three.csv", "3,1,a");
+        release(job, "1,1,a 3,1,a " + others).expect(0);
+        erase(job, "ws 3", "--set", "body=removed").expect(0);
+        put("arc/three.csv", "3,1,removed");
+        assertThat(openAfterAudit(job)).isZero();
+        erase(job, "body removed").expect(0);
+        for (int tenant : List.of(2, 4, 5, 6, 7, 8)) {
+            erase(job, "ws " + tenant).expect(0);
+        }
+        delete("arc/three.csv");
+        delete("arc/others.csv");
+        assertThat(openAfterAudit(job)).isZero();
+
+        put("arc/again.csv", "3,1,removed");
+        export(job, "3,1,removed");
+        assertThat(outcome(job)).isEqualTo(DIFFER);
+    }
+
+    @Test
     void aNewJobTakesNoListOfTheTableBesideItsOwn() throws IOException {
         Path a = job("a", YEARS, "ws, id", "lake/{ws}/{*}/table=a/", "range: {column: year, before: 2030}");
         Path b = job("b", YEARS, "ws, id", "lake/{ws}/{*}/table=b/", "range: {column: year, before: 2030}");

@@ -21,7 +21,7 @@ public record ClosedLists(List<StoredSelector> all, long revision) {
         all = List.copyOf(all);
     }
 
-    /** Puts one list in the place of some others. */
+    /** Puts one list in the place of some others. Without any, the job gets its own copy of another job's list, as it can since format 13. */
     public record Replacement(List<StoredSelector> before, StoredSelector after) {}
 
     public boolean has(String id) {
@@ -36,6 +36,12 @@ public record ClosedLists(List<StoredSelector> all, long revision) {
 
     /** Changes nothing if one of the replaced lists has changed meanwhile. */
     ClosedLists after(Replacement change) {
+        if (change.before.isEmpty()) {
+            return has(change.after.erasure())
+                    ? joining(change.after)
+                    : new ClosedLists(
+                            Stream.concat(Stream.of(change.after), all.stream()).toList(), revision + 1);
+        }
         return !all.containsAll(change.before)
                 ? this
                 : new ClosedLists(

@@ -49,7 +49,6 @@ final class ErasureRules implements AutoCloseable {
     private final Job layout;
     private final String placing;
     private @Nullable EntryTable table;
-    private int added;
 
     ErasureRules(TaskContext context, Job layout) {
         this.context = context;
@@ -59,11 +58,12 @@ final class ErasureRules implements AutoCloseable {
 
     /** Reads the indexes of lists, but none of their entries. */
     void add(List<StoredSelector> erasures) throws IOException {
+        Set<String> own = ownPiecesAmong(erasures);
         for (StoredSelector each : erasures) {
-            int rank = added++;
+
             ErasedList list = each.list();
             if (list != null) {
-                add(each, list, rank);
+                add(each, list, own);
                 continue;
             }
             Optional<Selector> selector = each.read(context::scratchOf);
@@ -128,7 +128,23 @@ final class ErasureRules implements AutoCloseable {
         }
     }
 
-    private void add(StoredSelector stored, ErasedList list, int rank) throws IOException {
+    /** The job's own copy of a piece knows which rows it has accepted, even after another job has folded the original. */
+    private Set<String> ownPiecesAmong(List<StoredSelector> erasures) throws IOException {
+        Set<String> names = new HashSet<>();
+        boolean borrows = erasures.stream().anyMatch(each -> each.use() == StoredSelector.Use.BORROWED);
+        for (StoredSelector each : erasures) {
+            if (borrows && each.use() == StoredSelector.Use.CLOSED) {
+                for (String index : requireNonNull(each.list()).indexes()) {
+                    find(index).stream()
+                            .flatMap(stored -> ListIndex.parse(stored).pieces())
+                            .forEach(piece -> names.add(piece.name()));
+                }
+            }
+        }
+        return names;
+    }
+
+    private void add(StoredSelector stored, ErasedList list, Set<String> ownPieces) throws IOException {
         String erasure = stored.erasure();
         List<ListIndex.Section> all = new ArrayList<>();
         for (String name : list.indexes()) {
@@ -138,6 +154,13 @@ final class ErasureRules implements AutoCloseable {
                 return;
             }
             all.addAll(ListIndex.parse(index.get()).sections());
+        }
+        if (stored.use() == StoredSelector.Use.BORROWED) {
+            all.replaceAll(section -> section.with(
+                    section.pieces().stream()
+                            .filter(piece -> !ownPieces.contains(piece.name()))
+                            .toList(),
+                    section.accepted()));
         }
         for (ListIndex.Section section : ofOrigins(all, list.origins())) {
             Selector shape = section.shape();
@@ -155,7 +178,7 @@ final class ErasureRules implements AutoCloseable {
                 var rows = new RowList(Base64.getDecoder().decode(list.key()), form);
                 rows.set(_ -> false, _ -> false, tenantsOf(section.pieces()));
                 sections.put(rules.size(), section);
-                rules.add(new Eraser.Rule(shape, rows, stored.use() != null, rank));
+                rules.add(new Eraser.Rule(shape, rows, stored.use() != null));
                 ids.add(erasure);
             }
         }

@@ -77,14 +77,18 @@ record RowLists(ScannedArchive scanned) {
                                 : store(list.indexes(), others).thenApply(list::withIndex));
     }
 
-    /** Takes the rows of some shards or tenants that are back out of the archive's closed lists. */
+    /**
+     * Takes the rows of some shards or tenants that are back out of the archive's closed lists. That holds for this job only, so it gets
+     * a copy of another job's list. Its own lists come first, since such a copy may join one of them.
+     */
     CompletableFuture<List<ClosedLists.Replacement>> accepting(List<Integer> shards, List<String> tenants) {
         return Futures.each(
-                        ArchiveLists.of(
+                        ArchiveLists.withSources(
                                         scanned.session().ledger,
                                         scanned.job(),
                                         scanned.open().custody())
                                 .all()
+                                .reversed()
                                 .stream()
                                 .filter(list -> !tenants.isEmpty()
                                         || shards.stream()
@@ -95,7 +99,11 @@ record RowLists(ScannedArchive scanned) {
                                         scans, scanned.search().scanned(), list, shards, tenants))
                                 .thenCompose(back -> back.isEmpty()
                                         ? completedFuture(Optional.<ClosedLists.Replacement>empty())
-                                        : replace(List.of(list.as(null)), back).thenApply(Optional::of)))
+                                        : replace(List.of(list.as(null)), back)
+                                                .thenApply(change -> list.use() == StoredSelector.Use.BORROWED
+                                                        ? new ClosedLists.Replacement(List.of(), change.after())
+                                                        : change)
+                                                .thenApply(Optional::of)))
                 .thenApply(each -> each.stream().flatMap(Optional::stream).toList());
     }
 

@@ -7,7 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import shardproof.job.Locations;
+import shardproof.job.SideSettings;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
 import shardproof.rules.custody.Act;
@@ -17,6 +17,7 @@ import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Overlap;
 import shardproof.rules.custody.ProofRule;
+import shardproof.task.ErasedList;
 import shardproof.task.StoredSelector;
 
 /**
@@ -29,33 +30,44 @@ import shardproof.task.StoredSelector;
 public record ArchiveLists(List<StoredSelector> all, boolean shared) {
     /** {@code custody} is the job's own. */
     public static ArchiveLists of(Ledger ledger, JobState job, Custody custody) {
+        return of(ledger, job, custody, releasedSources(custody));
+    }
+
+    /** With the lists of the archives that the job would migrate if it released its sources. */
+    public static ArchiveLists withSources(Ledger ledger, JobState job, Custody custody) {
+        Stream<String> present = job.job().sources().stream().flatMap(source -> Stream.ofNullable(source.path()));
+        return of(
+                ledger,
+                job,
+                custody,
+                Stream.concat(releasedSources(custody).stream(), present).toList());
+    }
+
+    private static ArchiveLists of(Ledger ledger, JobState job, Custody custody, List<String> sources) {
         List<JobState> others =
                 ledger.others(job.keptAmong(ledger.states()).job().name());
         Home archive = job.home(null);
-        List<Custody> keepers = new ArrayList<>();
         List<JobState> erasing = others.stream()
                 .filter(other -> listsOf(other.custody()).findAny().isPresent())
                 .toList();
-        Set<String> migrated = erasing.isEmpty() || job.temporary() ? Set.of() : migratedInto(custody, others);
-        erasing.stream()
+        Set<String> migrated = erasing.isEmpty() || job.temporary() ? Set.of() : migratedWith(sources, others);
+        List<Custody> keepers = erasing.stream()
                 .filter(other -> Overlap.of(other.home(null), archive).mayShareFiles()
-                        || hasRowsIn(other.custody(), archive)
+                        || isAnyIn(other.custody().obligations().stream(), archive)
                         || isAmong(other, migrated))
-                .forEach(other -> keepers.add(other.custody()));
-        Custody forgotten = ledger.custodies().getLast();
-        if (listsOf(forgotten).findAny().isPresent() && hasRowsIn(forgotten, archive)) {
-            keepers.add(forgotten);
-        }
+                .map(JobState::custody)
+                .toList();
+        List<StoredSelector> left = leftIn(ledger.custodies().getLast(), custody, archive);
         List<StoredSelector> own = listsOf(custody).toList();
-        Stream<StoredSelector> borrowed = keepers.stream()
-                .flatMap(keeper -> unknownTo(custody, keeper))
+        Stream<StoredSelector> borrowed = Stream.concat(
+                        left.stream(), keepers.stream().flatMap(keeper -> unknownTo(custody, keeper)))
                 .distinct()
                 .filter(list -> !own.contains(list))
                 .map(list -> list.as(StoredSelector.Use.BORROWED));
         return new ArchiveLists(
                 Stream.concat(borrowed, own.stream().map(list -> list.as(StoredSelector.Use.CLOSED)))
                         .toList(),
-                !keepers.isEmpty());
+                !keepers.isEmpty() || !left.isEmpty());
     }
 
     /** Those that may have a row of one of these shards. */
@@ -65,46 +77,64 @@ public record ArchiveLists(List<StoredSelector> all, boolean shared) {
                 .toList();
     }
 
-    /** The top folders of the sources that the job has released, and of those that were released into these. */
-    private static Set<String> migratedInto(Custody custody, List<JobState> others) {
-        Set<String> folders = new HashSet<>(releasedSources(custody));
+    /** All forgotten jobs share one custody. A list has the hash key of the job that announced it, and names any jobs of other archives. */
+    private static List<StoredSelector> leftIn(Custody forgotten, Custody own, Home archive) {
+        return unknownTo(own, forgotten)
+                .filter(each -> {
+                    ErasedList list = requireNonNull(each.list());
+                    return isAnyIn(
+                            forgotten.obligations().stream()
+                                    .filter(owed -> owed.hashKey().equals(list.key())
+                                            || list.jobs().contains(owed.job())),
+                            archive);
+                })
+                .toList();
+    }
+
+    /** The paths of some sources, and of those that were released into these. */
+    private static Set<String> migratedWith(List<String> sources, List<JobState> others) {
+        Set<String> paths = new HashSet<>(sources);
         List<JobState> rest = new ArrayList<>(others);
         for (boolean grown = true; grown; ) {
             List<JobState> earlier =
-                    rest.stream().filter(other -> isAmong(other, folders)).toList();
-            earlier.forEach(other -> folders.addAll(releasedSources(other.custody())));
+                    rest.stream().filter(other -> isAmong(other, paths)).toList();
+            earlier.forEach(other -> paths.addAll(releasedSources(other.custody())));
             grown = rest.removeIf(other -> earlier.stream()
                     .anyMatch(each -> each.job().name().equals(other.job().name())));
         }
-        return folders;
+        return paths;
     }
 
     private static List<String> releasedSources(Custody custody) {
         return custody.obligations().stream()
                 .filter(owed -> owed.kind() == Obligation.Kind.RELEASE)
-                .flatMap(owed -> Stream.ofNullable(ProofRule.sourceFolder(owed)))
+                .flatMap(owed -> Stream.ofNullable(ProofRule.coverOf(owed)))
+                .flatMap(cover -> Stream.ofNullable(cover.export().path()))
                 .distinct()
                 .toList();
     }
 
-    private static boolean isAmong(JobState job, Set<String> folders) {
-        String own = Locations.topFolder(job.job().archivePath());
-        return folders.stream().anyMatch(folder -> Locations.overlap(folder, own));
+    private static boolean isAmong(JobState job, Set<String> sources) {
+        Home own = job.home(null);
+        return sources.stream()
+                .anyMatch(path -> Overlap.of(new Home(path, SideSettings.NONE, null, null), own)
+                        .mayShareFiles());
     }
 
-    private static boolean hasRowsIn(Custody keeper, Home archive) {
-        return keeper.obligations().stream()
+    private static boolean isAnyIn(Stream<Obligation> obligations, Home archive) {
+        return obligations
                 .map(owed -> owed.home().withNode(null))
                 .distinct()
                 .anyMatch(home -> Overlap.of(home, archive).mayShareFiles());
     }
 
     /**
-     * A job of an erasure goes by its own copy, from which it may have accepted rows. But the oldest list of a key may have taken in
+     * A job that has a copy of a list goes by that, from which it may have accepted rows. But the oldest list of a key may have taken in
      * those of erasures that the job had no part in.
      */
     private static Stream<StoredSelector> unknownTo(Custody own, Custody keeper) {
-        Set<String> known = own.actIds();
+        Set<String> known = new HashSet<>(own.actIds());
+        listsOf(own).forEach(list -> known.add(list.erasure()));
         ClosedLists lists = keeper.closedLists();
         boolean mayHideOthers = lists.revision() > 0
                 && keeper.actIds().stream()

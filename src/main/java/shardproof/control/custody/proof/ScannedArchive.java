@@ -57,7 +57,8 @@ public record ScannedArchive(ScanStage sides, ScanStage.Archive archive, OpenEra
         return !session.ledger.hasOpenErasures() && unchecked.isEmpty()
                 ? completedFuture(List.of())
                 : scan(session, listing)
-                        .thenCompose(own -> own.requireNoneBack(unchecked).thenCompose(clean -> own.reached(moving)))
+                        .thenCompose(
+                                own -> own.requireNoneBack(unchecked, added).thenCompose(clean -> own.reached(moving)))
                         .thenCompose(scanned -> {
                             if (scanned.open.all().isEmpty()) {
                                 return completedFuture(List.of());
@@ -129,21 +130,23 @@ public record ScannedArchive(ScanStage sides, ScanStage.Archive archive, OpenEra
                         found -> found.archive().minus(pending.changeOf(shard).taken()));
     }
 
-    /** The shards that are about to owe new rows on a verdict which may be older than another job's closing of an erasure. */
+    /** The shards that are about to owe new rows on a verdict which may not have been held against another job's lists, as in a migration. */
     private static List<Integer> uncheckedAmong(Session session, List<Obligation> added) {
         JobState job = session.state();
         Custody custody = job.custody();
-        ArchiveLists lists = ArchiveLists.of(session.ledger, job, custody);
+        ArchiveLists lists = ArchiveLists.of(session.ledger, job, custody.plus(added));
         return added.stream()
                 .filter(each ->
                         lists.shared() && !lists.in(job, List.of(each.shard())).isEmpty())
-                .filter(each -> custody.open(each.shard()).stream().noneMatch(each::hasRowsOf))
+                .filter(each -> custody.open(each.shard()).stream()
+                        .noneMatch(owed -> owed.kind().compareTo(each.kind()) >= 0 && each.hasRowsOf(owed)))
                 .map(Obligation::shard)
                 .toList();
     }
 
-    private CompletableFuture<Void> requireNoneBack(List<Integer> shards) {
-        return watch(new ListCheck(sides, archive, open).listedReturns(shards))
+    private CompletableFuture<Void> requireNoneBack(List<Integer> shards, List<Obligation> added) {
+        var after = new OpenErasures(open.all(), open.custody().plus(added));
+        return watch(new ListCheck(sides, archive, after).listedReturns(shards))
                 .thenAccept(found -> found.forEach((shard, erased) -> {
                     if (erased == OwedRows.Erased.BACK) {
                         throw TaskFailedException.finding(ErasureRule.ofReturnedRows(shard));
