@@ -38,3 +38,9 @@ kept jobs by path, and equal versions with other bytes count under any name. Whe
 
 A file that nobody has read since it rotted has its old version, size and time. A store in which it is sound answers every request alike, except a read of that file. So a gate that is to notice
 must read every other table's archive whole, each time. Reading all files once one has changed, as 0.8.0 did, only ties that to chance. `audit --reread` bounds the age of the last read instead.
+
+## Source files in a relocated archive, after a wipe
+
+This is still open, and I only read the code for it. A gate whose manifests are lost already refuses files that were born before the verdict, unless they can only be another shard's. But `verify` and `audit` pass them, and the operator then deletes from a saved list.
+To refuse there too would fail every archive that was moved with `mv` and partly compacted before the wipe. One narrower rule is left to try: refuse a file that was born before the verdict, has been moved since, and is in no chunk of the last listing.
+A run replaces those chunks before it asks, so they would have to outlast the refusal. `RenamedSourceTest.soIsOneSourceFileThatIsMovedThere` shows the bug.

@@ -8,7 +8,7 @@
 
 **Fix.** An edit is a move unless the new pattern leads to all folders of the old one. A worker then looks for one file that the new pattern leaves out, and the history shows `MOVED`.
 
-**Options that lost.** A first version also treated a swapped `skip` as a move. No skipped file may hold rows, so that case cannot arise.
+**Options that lost.** I first left `skip` out, since I took it that no skipped file may hold rows. [One with a hidden name may](backup-behind-skip.md).
 
 **Cost.** Such an edit also needs `--moved` if the old folders are empty and a third copy lies beside them.
 

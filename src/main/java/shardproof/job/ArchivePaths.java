@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The paths that may belong to an archive. What it skips is among them, since no skipped file may hold its rows.
+ * The paths that may belong to an archive, whatever it skips.
  *
  * @param speltOut by their depth, the folders {@code name=value} that its pattern spells out, as they are written there
  */

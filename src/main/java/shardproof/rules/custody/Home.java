@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +121,15 @@ public record Home(
 
     /** Whether it skips a folder through which every path of the other's pattern leads. */
     boolean skipsAllOf(Home other) {
+        return skipsNameOf(other, name -> !name.contains("{") && !name.contains("}"));
+    }
+
+    /** The same, where a name with a placeholder counts too if it is skipped for some values, as {@code _day={day}} is by {@code _*}. */
+    public boolean maySkipAllOf(Home other) {
+        return skipsNameOf(other, _ -> true);
+    }
+
+    private boolean skipsNameOf(Home other, Predicate<String> which) {
         if (settings.skip().isEmpty() || !Locations.overlap(folder(), other.folder())) {
             return false;
         }
@@ -127,7 +137,7 @@ public record Home(
         return skips(other.folder())
                 || other.names().stream()
                         .skip(depth)
-                        .filter(name -> !name.isEmpty() && !name.contains("{") && !name.contains("}"))
+                        .filter(name -> !name.isEmpty() && which.test(name))
                         .anyMatch(new SkipGlobs(settings.skip())::matches);
     }
 

@@ -41,6 +41,7 @@ public final class ArchiveMove {
                 Home.of(next, client.containsKey(folder) ? client.get(folder).name() : null, null);
         Home named = state.home(null);
         boolean edited = !Home.of(next, null, null).holds(Home.of(state.job(), null, null))
+                || skipsAnew(target, named)
                 || PinRule.moved(state.pins(), state.job(), next).contains(FileRole.ARCHIVE);
         // A job's pin shows that a run was allowed to take it there. A bundle brings none.
         if (!edited && isPlaced(named)) {
@@ -83,7 +84,9 @@ public final class ArchiveMove {
     /** Null if the whole home is known to stay in the archive. */
     private static CustodyTask.@Nullable FindFile searchOf(Home home, Home target, boolean edited) {
         Overlap stores = Overlap.of(home.side(), target.side());
-        if (stores == Overlap.APART || (stores == Overlap.UNKNOWN && namesOtherStore(home, target))) {
+        if (stores == Overlap.APART
+                || skipsAnew(target, home)
+                || (stores == Overlap.UNKNOWN && namesOtherStore(home, target))) {
             return new CustodyTask.FindFile(home.folder(), placesOf(home), null);
         }
         ArchivePaths kept = edited ? keptPaths(home, target) : new ArchivePaths(home.folder(), Map.of());
@@ -91,6 +94,11 @@ public final class ArchiveMove {
         return kept.hasAllOf(home.folder()) && (isPlaced(target) || !isPlaced(home))
                 ? null
                 : new CustodyTask.FindFile(home.folder(), placesOf(home), kept);
+    }
+
+    /** An archive may skip rows only under a hidden name, and only a pattern that spells such a name out has read any there. */
+    private static boolean skipsAnew(Home target, Home home) {
+        return target.maySkipAllOf(home) && !home.maySkipAllOf(home);
     }
 
     /** The folders that both patterns spell out leave nothing behind, although other archives may lie beside them. */

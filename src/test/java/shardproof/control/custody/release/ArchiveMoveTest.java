@@ -146,6 +146,23 @@ class ArchiveMoveTest extends OnRestores {
         assertThat(history()).contains("MOVED");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"_history", "_workspace={workspace}", "{workspace}/_rows"})
+    void soIsABackupWhoseJobSkipsTheArchive(String folder) throws Exception {
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            String name = "/" + workspace + ".parquet";
+            site.write("lake/" + folder.replace("{workspace}", "" + workspace) + name, Row.all(workspace));
+        }
+        site.write("job.yaml", Site.JOB.replace("archive/workspace={workspace}", "lake/" + folder));
+        assertThat(Site.verdicts(site.verifyAndRelease())).containsOnly(Verdict.VERIFIED);
+        site.move("archive", "lake/backup");
+        String edited = Site.JOB.replace("archive/workspace={workspace}/", "lake/\n  skip: ['_*']");
+
+        assertThatThrownBy(() -> submit(edited, false)).hasMessageContaining("--moved");
+
+        assertThat(Site.verdicts(submit(edited, true))).containsOnly(Verdict.VERIFIED);
+    }
+
     @Test
     void toSkipStrayFilesIsNoMove() throws Exception {
         site.verifyAndRelease();

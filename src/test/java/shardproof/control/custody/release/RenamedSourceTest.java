@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Request;
 import shardproof.common.Code;
+import shardproof.common.KnownBug;
 import shardproof.control.Auditor;
 import shardproof.control.Row;
 import shardproof.control.Site;
@@ -102,6 +103,23 @@ class RenamedSourceTest extends OnRestores {
         for (int shard = 0; shard < Site.SHARDS; shard++) {
             site.write(Site.source(shard).replace("source/", "moved/"), Row.all(shard));
         }
+
+        assertThat(findings()).startsWith("0 released-file-in-archive");
+    }
+
+    @Test
+    @KnownBug("after a wipe, a source file that is moved into a relocated archive passes as an archive file")
+    void soIsOneSourceFileThatIsMovedThere() throws Exception {
+        writeCopy("copy");
+        site.write("job.yaml", withArchive("copy"));
+        site.verifyAndRelease();
+        site.move("copy", "moved");
+        checkState(Site.verdicts(site.verifyAs(withArchive("moved"))).getFirst() == Verdict.VERIFIED);
+        site.close();
+        site.delete("state/work");
+        String file = Site.source(0).replace("source/", "moved/");
+        site.delete(file);
+        site.move(Site.source(0), file);
 
         assertThat(findings()).startsWith("0 released-file-in-archive");
     }
