@@ -33,7 +33,7 @@ A gate that is overtaken by another table's now costs one more listing, during w
 
 ## Three answers
 
-A look for owed rows gives a `Presence`: found, absent, or unknown with its cause. Workers report a failed listing or read beside their sums, since the other files may give the digest all the same.
+A look for owed rows gives a `Whereabouts`: found, absent, or unknown with its cause. Workers report a failed listing or read beside their sums, since the other files may give the digest all the same.
 
 | What a look meets | Answer |
 |---|---|

@@ -26,7 +26,7 @@ import shardproof.rules.StoreRule;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.Obligation;
-import shardproof.rules.custody.Presence;
+import shardproof.rules.custody.Whereabouts;
 import shardproof.store.Stores;
 import shardproof.task.ManifestResult;
 import shardproof.task.ManifestTask;
@@ -46,7 +46,8 @@ record HomeExpiry(Session session, Home home, Predicate<Obligation> relied) {
     record Held(ListedFiles files, Prover.Proof proof) {}
 
     /** By id, why an obligation's files may not last. A store that does not tell is such a reason. */
-    CompletableFuture<Map<String, Presence>> doubts(Map<Obligation, Held> found, Function<Obligation, Lifetime> owed) {
+    CompletableFuture<Map<String, Whereabouts>> doubts(
+            Map<Obligation, Held> found, Function<Obligation, Lifetime> owed) {
         Map<List<?>, Map<Obligation, Held>> byFiles = new LinkedHashMap<>();
         found.forEach((obligation, held) -> byFiles.computeIfAbsent(
                         Arrays.asList(
@@ -56,14 +57,14 @@ record HomeExpiry(Session session, Home home, Predicate<Obligation> relied) {
                                 held.proof().pages()),
                         _ -> new LinkedHashMap<>())
                 .put(obligation, held));
-        Map<String, Presence> doubts = new TreeMap<>();
+        Map<String, Whereabouts> doubts = new TreeMap<>();
         return Futures.each(byFiles.values(), group -> {
                     List<Held> all = List.copyOf(group.values());
                     if (!showsLifetimes(all.getFirst().files())) {
                         group.keySet()
                                 .forEach(obligation -> doubts.put(
                                         obligation.id(),
-                                        new Presence.Absent("the store of " + home.folder()
+                                        new Whereabouts.Absent("the store of " + home.folder()
                                                 + " is not known to show every lifetime, and their job does not assume "
                                                 + Assumption.VISIBLE_EXPIRY)));
                         return Futures.done();
@@ -108,22 +109,22 @@ record HomeExpiry(Session session, Home home, Predicate<Obligation> relied) {
                 files.look(), new ProbeTask.Expiry(name, shards, 0, parts, false, archive, eachFile), true));
     }
 
-    private Optional<Presence> doubt(ExpiryDates dates, int shard, Lifetime owed) {
+    private Optional<Whereabouts> doubt(ExpiryDates dates, int shard, Lifetime owed) {
         return Optional.ofNullable(dates.first().get(shard))
                 .filter(file -> !owed.allowsDeletionOn(file.day()))
-                .<Presence>map(
-                        file -> new Presence.Absent("the store will delete " + file.path() + " on " + file.day()))
+                .<Whereabouts>map(
+                        file -> new Whereabouts.Absent("the store will delete " + file.path() + " on " + file.day()))
                 .or(() -> dates.untold().stream().findFirst().map(this::ofSilence));
     }
 
     /** An outage says nothing against the home. Nor does a file that has changed since the listing, whose successor the next one has. */
-    private Presence ofSilence(Result.Trouble untold) {
+    private Whereabouts ofSilence(Result.Trouble untold) {
         if (untold instanceof Result.Refused refused) {
             Refusal cause = refused.refusals().getFirst();
             if (cause.code().isOutage() || cause.code() == Code.FILE_CHANGED || cause.code() == Code.PLACE_DIFFERS) {
-                return new Presence.Unknown(home.folder(), cause);
+                return new Whereabouts.Unknown(home.folder(), cause);
             }
         }
-        return new Presence.Absent(ExpiryDates.describe(untold));
+        return new Whereabouts.Absent(ExpiryDates.describe(untold));
     }
 }

@@ -41,8 +41,8 @@ import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
-import shardproof.rules.custody.Presence;
 import shardproof.rules.custody.Provable;
+import shardproof.rules.custody.Whereabouts;
 import shardproof.store.Place;
 import shardproof.task.ManifestTask;
 import shardproof.task.ProofTask;
@@ -62,7 +62,7 @@ public final class HomeProofs {
     private final KnownDamage damage;
 
     /** By id, what the looks so far have shown. */
-    private final Map<String, Presence> seen = new TreeMap<>();
+    private final Map<String, Whereabouts> seen = new TreeMap<>();
 
     private final Map<String, List<Provable>> shortened;
     private final Map<String, Home> nextHomes;
@@ -88,22 +88,22 @@ public final class HomeProofs {
     }
 
     /** What the looks have shown, by id. */
-    public record AtHomes(Map<String, Presence> byId) {
+    public record AtHomes(Map<String, Whereabouts> byId) {
         public static final AtHomes NONE = new AtHomes(Map.of());
 
-        public Presence of(Obligation owed) {
-            return byId.getOrDefault(owed.id(), Presence.ABSENT);
+        public Whereabouts of(Obligation owed) {
+            return byId.getOrDefault(owed.id(), Whereabouts.ABSENT);
         }
 
         /** The ids of those that a home keeps for as long as they are owed. */
         public Set<String> lasting() {
-            return Maps.filterValues(byId, Presence.Found.class::isInstance).keySet();
+            return Maps.filterValues(byId, Whereabouts.Found.class::isInstance).keySet();
         }
 
         /** The refusal for the first of these obligations whose look has failed. */
         public Optional<Refusal> unknownAmong(Collection<Obligation> obligations) {
             return obligations.stream()
-                    .flatMap(owed -> of(owed) instanceof Presence.Unknown unknown
+                    .flatMap(owed -> of(owed) instanceof Whereabouts.Unknown unknown
                             ? Stream.of(unknown.refusal(owed))
                             : Stream.empty())
                     .findFirst();
@@ -169,7 +169,7 @@ public final class HomeProofs {
     }
 
     private boolean isProved(Obligation owed) {
-        return seen.get(owed.id()) instanceof Presence.Found;
+        return seen.get(owed.id()) instanceof Whereabouts.Found;
     }
 
     /** Notes whether what was found will last. */
@@ -179,7 +179,7 @@ public final class HomeProofs {
                 .thenAccept(doubts -> found.forEach((owed, held) -> seen.put(
                         owed.id(),
                         doubts.getOrDefault(
-                                owed.id(), new Presence.Found(held.proof().way() == Prover.Way.UNCHANGED_FILES)))));
+                                owed.id(), new Whereabouts.Found(held.proof().way() == Prover.Way.UNCHANGED_FILES)))));
     }
 
     /** A home without its node. One from before pins takes the place that its job has pinned for the same archive since. */
@@ -190,7 +190,7 @@ public final class HomeProofs {
     }
 
     /** By id, why the files that gave these proofs may go while their rows are owed. */
-    private CompletableFuture<Map<String, Presence>> doubts(
+    private CompletableFuture<Map<String, Whereabouts>> doubts(
             Home home, Map<Obligation, HomeExpiry.Held> found, Predicate<Obligation> relied) {
         return new HomeExpiry(session, home, relied).doubts(found, obligation -> {
             JobState owner = jobs.get(obligation.job());
@@ -259,8 +259,8 @@ public final class HomeProofs {
                             here,
                             look,
                             group.stream().allMatch(owed -> owed.state() == Obligation.State.PROVED),
-                            cause -> group.forEach(
-                                    owed -> seen.putIfAbsent(owed.id(), new Presence.Unknown(home.folder(), cause))));
+                            cause -> group.forEach(owed ->
+                                    seen.putIfAbsent(owed.id(), new Whereabouts.Unknown(home.folder(), cause))));
                     var prover = new Prover(records, OpenErasures.of(custodyOf(group.getFirst()))).allowingUnbegun();
                     return (byVersions ? believed(home, group) : completedFuture(Set.<String>of()))
                             .thenCompose(ids -> prover.byUnchangedFiles(files, record -> ids.contains(record.id())))
@@ -274,7 +274,7 @@ public final class HomeProofs {
                                 if (proof != null) {
                                     found.put(obligation, new HomeExpiry.Held(files, proof));
                                 } else if (prover.hasMoreRows(id)) {
-                                    seen.putIfAbsent(obligation.id(), new Presence.Mixed());
+                                    seen.putIfAbsent(obligation.id(), new Whereabouts.Mixed());
                                 }
                             }));
                 })

@@ -30,9 +30,9 @@ import shardproof.rules.custody.Home;
 import shardproof.rules.custody.LastCopyRule;
 import shardproof.rules.custody.LastCopyRule.Owed;
 import shardproof.rules.custody.Obligation;
-import shardproof.rules.custody.Presence;
 import shardproof.rules.custody.Risk;
 import shardproof.rules.custody.Waivers;
+import shardproof.rules.custody.Whereabouts;
 
 /**
  * When a home is itself released as a source, its obligations move to the new archive. Rows decide that, and not paths:
@@ -46,8 +46,8 @@ final class HomeMoves {
     private final Set<String> searched = new HashSet<>();
     private final Map<String, Home> found = new TreeMap<>();
 
-    private final Map<String, Presence> notFound = new HashMap<>();
-    private final Table<String, List<String>, Presence> staysAtHome = HashBasedTable.create();
+    private final Map<String, Whereabouts> notFound = new HashMap<>();
+    private final Table<String, List<String>, Whereabouts> staysAtHome = HashBasedTable.create();
 
     /** The searches so far. They run in turn, so that none repeats another's reads. */
     private CompletableFuture<?> searches = Futures.done();
@@ -66,7 +66,7 @@ final class HomeMoves {
     }
 
     boolean reliesOnHomeOf(String id) {
-        return staysAtHome.row(id).values().stream().anyMatch(Presence.Found.class::isInstance);
+        return staysAtHome.row(id).values().stream().anyMatch(Whereabouts.Found.class::isInstance);
     }
 
     /** The new homes, by id, of the obligations that a release of these shards moves. */
@@ -138,8 +138,8 @@ final class HomeMoves {
     }
 
     /** Only a waiver gets a release past a look that will never succeed. */
-    private void stopIfUnknown(Collection<Integer> shards, Obligation owed, Presence presence) {
-        if (presence instanceof Presence.Unknown unknown) {
+    private void stopIfUnknown(Collection<Integer> shards, Obligation owed, Whereabouts presence) {
+        if (presence instanceof Whereabouts.Unknown unknown) {
             var risk = new Risk(Risk.Kind.LAST_COPY, owed.job(), List.of(owed), List.of(), unknown.refusal(owed));
             Waivers waivers = session.state().custody().waivers();
             shards.stream()
@@ -175,7 +175,7 @@ final class HomeMoves {
         return (unknown.isEmpty() ? proofs : candidates.dossier.askingStores(proofs)).thenApply(proved -> {
             unknown.forEach(each -> staysAtHome.put(each.id(), without, proved.of(each)));
             return copied.stream()
-                    .filter(each -> !(staysAtHome.get(each.id(), without) instanceof Presence.Found))
+                    .filter(each -> !(staysAtHome.get(each.id(), without) instanceof Whereabouts.Found))
                     .toList();
         });
     }

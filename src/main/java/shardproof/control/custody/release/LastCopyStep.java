@@ -34,8 +34,8 @@ import shardproof.rules.custody.LastCopyRule;
 import shardproof.rules.custody.LastCopyRule.Owed;
 import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.Obligation;
-import shardproof.rules.custody.Presence;
 import shardproof.rules.custody.Risk;
+import shardproof.rules.custody.Whereabouts;
 import shardproof.task.CustodyResult;
 import shardproof.task.CustodyTask;
 
@@ -219,7 +219,7 @@ final class LastCopyStep {
                 .thenAccept(found -> {
                     BitSet apart = Clearance.setOf(shards);
                     for (Obligation owed : asking) {
-                        if (found.of(owed) instanceof Presence.Found proof) {
+                        if (found.of(owed) instanceof Whereabouts.Found proof) {
                             candidates.dossier.note(
                                     List.of(owed), proof.byVersions() ? Grounds::unchanged : Grounds::read, apart);
                         }
@@ -237,11 +237,11 @@ final class LastCopyStep {
 
     /** Adds what the job's own archive has shown of the obligations that it may hold. */
     private static AtHomes withCopies(AtHomes atHomes, List<Owed> copied, HomeProofs.NewHomes here) {
-        Map<String, Presence> all = new HashMap<>(atHomes.byId());
+        Map<String, Whereabouts> all = new HashMap<>(atHomes.byId());
         for (Obligation owed : Lists.transform(copied, Owed::obligation)) {
             if (here.homes().containsKey(owed.id())) {
-                all.put(owed.id(), new Presence.Found(false));
-            } else if (here.others().of(owed) instanceof Presence.Unknown unknown) {
+                all.put(owed.id(), new Whereabouts.Found(false));
+            } else if (here.others().of(owed) instanceof Whereabouts.Unknown unknown) {
                 all.put(owed.id(), unknown);
             }
         }
@@ -258,9 +258,9 @@ final class LastCopyStep {
         if (named == null) {
             return;
         }
-        String fleeting = found.of(named) instanceof Presence.Absent absent ? absent.fleeting() : null;
+        String fleeting = found.of(named) instanceof Whereabouts.Absent absent ? absent.fleeting() : null;
         Refusal plain = question.rule().refusal(alike.each(named), fleeting);
-        String late = found.of(named) instanceof Presence.Mixed
+        String late = found.of(named) instanceof Whereabouts.Mixed
                 ? "the archive of the job " + named.job()
                         + " has more rows than it owes, so first give that job a top-up of any late rows, since otherwise "
                 : "";

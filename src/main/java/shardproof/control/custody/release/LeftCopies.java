@@ -23,7 +23,7 @@ import shardproof.rules.custody.LastCopyRule;
 import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.Obligation;
-import shardproof.rules.custody.Presence;
+import shardproof.rules.custody.Whereabouts;
 
 /**
  * The homes that another job than the obligation's has left for a new archive. The operator may delete such a copy at any time, and no
@@ -101,17 +101,17 @@ final class LeftCopies {
             AtHomes atHomes, Collection<Obligation> owed, List<String> folders, Search lasting, Search present) {
         ListMultimap<Home, Obligation> byArchive = LinkedListMultimap.create();
         owed.stream()
-                .filter(each -> atHomes.of(each) instanceof Presence.Found)
+                .filter(each -> atHomes.of(each) instanceof Whereabouts.Found)
                 .forEach(each -> movesFrom(each, folders).forEach(move -> byArchive.put(move.archive(), each)));
         Set<String> safe = new HashSet<>();
-        Map<String, Presence> missed = new HashMap<>();
-        Map<String, Presence> byId = new HashMap<>(atHomes.byId());
+        Map<String, Whereabouts> missed = new HashMap<>();
+        Map<String, Whereabouts> byId = new HashMap<>(atHomes.byId());
         return Futures.each(
                         byArchive.keySet(),
                         archive -> lasting.find(archive, byArchive.get(archive)).thenCompose(found -> {
                             safe.addAll(found.lasting());
                             List<Obligation> others = byArchive.get(archive).stream()
-                                    .filter(each -> !(found.of(each) instanceof Presence.Found))
+                                    .filter(each -> !(found.of(each) instanceof Whereabouts.Found))
                                     .toList();
                             others.stream()
                                     .filter(this::hasMigrated)
@@ -120,7 +120,7 @@ final class LeftCopies {
                                     ? Futures.done()
                                     : present.find(archive, others)
                                             .thenAccept(there -> others.forEach(each -> {
-                                                if (!(there.of(each) instanceof Presence.Absent)) {
+                                                if (!(there.of(each) instanceof Whereabouts.Absent)) {
                                                     byId.put(each.id(), lessSure(found.of(each), there.of(each)));
                                                 }
                                             }));
@@ -131,8 +131,8 @@ final class LeftCopies {
                 });
     }
 
-    private static Presence lessSure(Presence one, Presence other) {
-        return other instanceof Presence.Unknown ? other : one;
+    private static Whereabouts lessSure(Whereabouts one, Whereabouts other) {
+        return other instanceof Whereabouts.Unknown ? other : one;
     }
 
     private static boolean touches(List<String> folders, Home archive) {

@@ -39,8 +39,8 @@ import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.Obligation;
-import shardproof.rules.custody.Presence;
 import shardproof.rules.custody.Provable;
+import shardproof.rules.custody.Whereabouts;
 import shardproof.task.ProbeTask;
 import shardproof.task.ProofTask;
 import shardproof.task.Result;
@@ -194,8 +194,8 @@ public final class Owing {
 
     private CompletableFuture<HomeProofs.AtHomes> presentAt(Session session, Home archive, List<Obligation> owed) {
         return provedAt(session, archive, owed).thenApply(found -> {
-            Map<String, Presence> byId = new HashMap<>(found.others().byId());
-            found.homes().keySet().forEach(id -> byId.put(id, new Presence.Found(false)));
+            Map<String, Whereabouts> byId = new HashMap<>(found.others().byId());
+            found.homes().keySet().forEach(id -> byId.put(id, new Whereabouts.Found(false)));
             return new HomeProofs.AtHomes(byId);
         });
     }

@@ -44,8 +44,8 @@ import shardproof.rules.custody.AdviceRule.Near;
 import shardproof.rules.custody.AdviceRule.Safety;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
-import shardproof.rules.custody.Presence;
 import shardproof.rules.custody.Scopes;
+import shardproof.rules.custody.Whereabouts;
 import shardproof.task.CustodyTask;
 import shardproof.task.ManifestTask;
 
@@ -217,12 +217,12 @@ public final class RepairAdvice {
                             if (proved.isEmpty() && apart.contains(owed)) {
                                 return Safety.UNSEEN;
                             }
-                            Presence presence =
-                                    proved.map(found -> found.of(owed)).orElse(Presence.ABSENT);
-                            if (presence instanceof Presence.Found) {
+                            Whereabouts presence =
+                                    proved.map(found -> found.of(owed)).orElse(Whereabouts.ABSENT);
+                            if (presence instanceof Whereabouts.Found) {
                                 return Safety.APART;
                             }
-                            if (presence instanceof Presence.Unknown) {
+                            if (presence instanceof Whereabouts.Unknown) {
                                 return Safety.UNREACHED;
                             }
                             return sharing.contains(owed.home().folder()) ? Safety.SHARED : Safety.UNPROVED;

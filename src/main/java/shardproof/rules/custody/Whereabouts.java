@@ -5,20 +5,20 @@ import shardproof.common.Code;
 import shardproof.common.Refusal;
 
 /** What a look for an obligation's rows has shown. Only {@link Found} helps a permission, and {@link Unknown} never advises giving rows up. */
-public sealed interface Presence {
-    Presence ABSENT = new Absent(null);
+public sealed interface Whereabouts {
+    Whereabouts ABSENT = new Absent(null);
 
     /** @param byVersions whether the files of the last proof were only listed, and not read */
-    record Found(boolean byVersions) implements Presence {}
+    record Found(boolean byVersions) implements Whereabouts {}
 
     /** @param fleeting if the rows are there now, why they may not last for as long as they are owed */
-    record Absent(@Nullable String fleeting) implements Presence {}
+    record Absent(@Nullable String fleeting) implements Whereabouts {}
 
     /** The archive has more rows than are owed, and nothing tells the later ones from the owed ones until its job has a top-up. */
-    record Mixed() implements Presence {}
+    record Mixed() implements Whereabouts {}
 
     /** The look has failed, and says nothing of the rows. */
-    record Unknown(String folder, Refusal cause) implements Presence {
+    record Unknown(String folder, Refusal cause) implements Whereabouts {
         public Refusal refusal(Obligation owed) {
             boolean changed = cause.code() == Code.FILE_CHANGED || cause.code() == Code.TRY_AGAIN;
             return new Refusal(
