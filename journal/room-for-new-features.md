@@ -19,7 +19,7 @@ The manual came to about 24,750 words, so the limit is met and the aim was misse
 
 | From | What | To | Why |
 |---|---|---|---|
-| Guarantees | Slow cases and old releases | [Known issues](../docs/known-issues.md) | Most stood on both pages. |
+| Guarantees | Slow cases and old releases | [Known issues](../README.md#known-issues) | Most stood on both pages. |
 | Guarantees | Four undetectable cases that lose no row | [What nothing can tell](what-nothing-can-tell.md#cases-that-lose-no-row) | They have no precaution, and two also stand on their own topic's page. |
 | Tables | The 17 refusals of a table's file | [What engines read](what-engines-read.md#every-case) | Each refusal names its engine and cure. The manual keeps their four kinds. |
 | Parquet | The eight warnings, and the writers whose files are refused | [Ordinary files](ordinary-files.md#every-warning), [reading back](reading-back.md#writers-whose-files-are-refused) | A warning gives its own cure, and the writers' faults age with their versions. |

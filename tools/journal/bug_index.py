@@ -13,7 +13,7 @@ OPEN_PART = re.compile(r"^\*\*(Still open|Open|What remains|Left|A gap|What cann
 HEAD = """# Notes on bugs
 
 `python3 tools/journal/bug_index.py` writes this index. A note stands under the package of the first test that it names.
-Notes are not rewritten, so **left open** tells how the bug stood then. The [known issues](../../docs/known-issues.md) are those of today.
+Notes are not rewritten, so **left open** tells how the bug stood then. The [known issues](../../README.md#known-issues) are those of today.
 """
 
 
