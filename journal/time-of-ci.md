@@ -14,3 +14,8 @@
 The next run took 18 minutes 17 seconds for 6,233 tests. The tests began after under three minutes, and the simulation had ended after seven.
 
 With 6,748 tests it had grown to 26.6 minutes. Ten test JVMs instead of eight brought 6,962 tests to 22 minutes, and no test timed out. A fifth to a half of the cores were still idle, although other work ran beside it.
+
+## On eight cores
+
+With one JVM for every three cores, eight cores ran two, and the suite took 71 minutes. One for every two cores took 44, in a single run on an idle machine, and is the rule now.
+Spin also runs three checks at once there instead of one, since the tests wait for it. No test's limits, workload or seeds changed.
