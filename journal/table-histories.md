@@ -17,4 +17,4 @@
 
 **Not built.** This is a fixed product of steps, and no random generator. It has no Delta histories, and no second partition spec.
 
-**Seen and left.** delta-rs 1.5 panics on every table with column mapping by `id`, which is a feature that it lacks entirely. Spark cannot delete from a Delta table with vectors that has a column `_metadata` or `_tmp_metadata_row_index`; its scans were not tried.
+**Seen and left.** delta-rs 1.5 panics on every table with column mapping by `id`, which is a feature that it lacks entirely.

@@ -1,5 +1,6 @@
 package shardproof.common;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.json.JsonFactory;
@@ -33,7 +34,7 @@ public final class Json {
     }
 
     /** The SHA-256, in hex, of the values as a JSON array. */
-    public static String sha256(Object... values) {
+    public static String sha256(@Nullable Object... values) {
         return Sha256.hex(bytes(values));
     }
 }

@@ -75,6 +75,17 @@ class CsvJobsTest {
     }
 
     @Test
+    void anExportInTheTextFormatOfCopyIsNotVerified() throws IOException {
+        site.describe("a: string, b: string", SOURCE + ", csv: {header: false, delimiter: \"\\t\"}", ARCHIVE, "");
+        write("arc/a.csv.gz", "id,a,b\n1,x\\ny,\n2,p,q\n");
+        write("src/a.csv", "1\tx\\ny\t\n2\tp\tq\n");
+        assertThat(site.outcome()).isEqualTo("file-unsupported");
+
+        write("src/a.csv", "1\t\"x\\ny\"\t\n2\tp\tq\n");
+        assertThat(site.outcome()).isEqualTo("VERIFIED");
+    }
+
+    @Test
     void aFaultNamesTheFileAndTheLine() throws IOException {
         site.describe("a: string, b: string", SOURCE, ARCHIVE, "");
         write("src/a.csv", "id,a,b\n1,\"x\n\",\n,,\n");

@@ -132,8 +132,8 @@ public final class CsvReader implements RowReader {
                     break;
                 }
             }
-            FileFault ofRows = signs.fault() == null ? batch.readBackFault() : signs.fault();
-            return new Result(rows, ofPath != null ? ofPath : ofRows);
+            signs.requireCsv();
+            return new Result(rows, ofPath != null ? ofPath : batch.readBackFault());
         });
     }
 

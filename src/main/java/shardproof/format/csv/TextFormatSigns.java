@@ -1,14 +1,13 @@
 package shardproof.format.csv;
 
-import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.job.CsvDialect;
 
 /**
  * Recognises the text format of PostgreSQL's COPY and MySQL's OUTFILE. It parses as CSV with tabs, but its escapes would then
- * pass for data. That format quotes nothing, and each of its backslashes begins an escape, so one quoted field or other
- * backslash shows that a file is CSV.
+ * pass for data. That format quotes nothing, and each of its backslashes begins an escape, so one field that needs
+ * its quotes, or any other backslash, shows that a file is CSV.
  */
 final class TextFormatSigns {
     private static final String ESCAPED = "\\bfnrtv0";
@@ -31,23 +30,28 @@ final class TextFormatSigns {
     }
 
     /** For use once the whole file has been seen. */
-    @Nullable
-    FileFault fault() {
-        return !mayBeText || firstEscapeLine == 0
-                ? null
-                : new FileFault(
-                                Code.FILE_UNSUPPORTED,
-                                "it seems to be in COPY's text format, which is not read: it has tabs and no quotes, and each"
-                                        + " backslash begins an escape. Export it with FORMAT csv. If it is CSV, export it"
-                                        + " with another delimiter or with FORCE_QUOTE")
-                        .onLine(firstEscapeLine);
+    void requireCsv() throws FileFault {
+        if (mayBeText && firstEscapeLine > 0) {
+            throw new FileFault(
+                            Code.FILE_UNSUPPORTED,
+                            "it seems to be in COPY's text format, which is not read: it has tabs, and each backslash begins"
+                                    + " an escape. Export it with FORMAT csv. If it is CSV, export it with another delimiter"
+                                    + " or with FORCE_QUOTE")
+                    .onLine(firstEscapeLine);
+        }
     }
 
     private void see(byte[] text, int from, int to, long line) {
         if (to - from == 2 && text[from] == '\\' && text[from + 1] == 'N') {
             return;
         }
-        mayBeText &= from == to || text[from] != '"';
+        if (from < to && text[from] == '"') {
+            // That format writes a value's own quotes as they are, but no tab or line break.
+            for (int at = from + 1; at < to - 1; at++) {
+                mayBeText &= "\t\r\n\"".indexOf(text[at]) < 0;
+            }
+            return;
+        }
         for (int at = from; at < to; at++) {
             if (text[at] == '\\') {
                 mayBeText &= ++at < to && ESCAPED.indexOf(text[at]) >= 0;

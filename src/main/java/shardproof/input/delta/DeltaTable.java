@@ -33,7 +33,11 @@ import tools.jackson.databind.JsonNode;
 final class DeltaTable {
     private static final String COLUMN_MAPPING = "columnMapping";
     static final String DELETION_VECTORS = "deletionVectors";
-    private static final String SPARKS_MARK_OF_DELETED_ROWS = "__delta_internal_is_row_deleted";
+    
+    /** Spark adds columns of these names to a scan that leaves rows out. */
+    private static final Set<String> RESERVED_BESIDE_VECTORS =
+            Set.of("__delta_internal_is_row_deleted", "_metadata", "_tmp_metadata_row_index");
+
     private static final Set<String> READER_FEATURES = Set.of(
             COLUMN_MAPPING, DELETION_VECTORS, "timestampNtz", "typeWidening", "v2Checkpoint", "vacuumProtocolCheck");
 
@@ -156,7 +160,7 @@ final class DeltaTable {
                 if (physicalNames.contains(name) && !name.equals(fields.physicalName(column))) {
                     flaws.add(new Flaw(name, Misreading.REUSED_NAME));
                 }
-                if (hasDeletionVectors() && name.equals(SPARKS_MARK_OF_DELETED_ROWS)) {
+                if (hasDeletionVectors() && RESERVED_BESIDE_VECTORS.contains(name)) {
                     flaws.add(new Flaw(name, Misreading.RESERVED_NAME));
                 }
             }

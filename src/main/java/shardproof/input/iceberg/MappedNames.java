@@ -21,7 +21,7 @@ import shardproof.format.TableField;
  * a new column of the table changes no file's identity.
  */
 final class MappedNames {
-    /** {@code unmeasured} means that no manifest shows which files have it. */
+    /** {@code unmeasured} means that the manifests may not show which files have it, as for a dropped column. */
     private record Leaf(Integer id, List<String> path, boolean unmeasured) {}
 
     private final List<Leaf> others = new ArrayList<>();
@@ -61,7 +61,7 @@ final class MappedNames {
                     addOthers(field.nestedMapping(), path, metrics);
                 } else if (field.id() != null && !compared.contains(field.id())) {
                     String column = table.schema().findColumnName(field.id());
-                    boolean unmeasured = column != null && metrics.columnMode(column) instanceof MetricsModes.None;
+                    boolean unmeasured = column == null || metrics.columnMode(column) instanceof MetricsModes.None;
                     others.add(new Leaf(field.id(), path, unmeasured));
                 }
             }

@@ -8,10 +8,10 @@ import shardproof.common.Refusal;
 public sealed interface Whereabouts {
     Whereabouts ABSENT = new Absent(null);
 
-    /** @param byVersions whether the files of the last proof were only listed, and not read */
+    /** The rows are there. With {@code byVersions}, the files of the last proof were only listed, and not read. */
     record Found(boolean byVersions) implements Whereabouts {}
 
-    /** @param fleeting if the rows are there now, why they may not last for as long as they are owed */
+    /** The rows are not there, or {@code fleeting} says why they may not last for as long as they are owed. */
     record Absent(@Nullable String fleeting) implements Whereabouts {}
 
     /** The archive has more rows than are owed, and nothing tells the later ones from the owed ones until its job has a top-up. */

@@ -204,23 +204,18 @@ class CsvReaderTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             1~two\\nlines;2~\\N; | true
             1~C:\\\\in;           | true
+            1~a\\nb;2~"title";    | true
+            1~"C:\\temp";         | false
             1~plain;2~\\N;       | false
             1~a\\nb;2~C:\\in;    | false
             1~a\\nb;2~"c~d";     | false
             1~a\\nb;2~c\\;       | false
             """)
-    void theTextFormatOfCopyIsNotTakenForCsv(String text, boolean refused) throws FileFault {
+    void theTextFormatOfCopyIsNotTakenForCsv(String text, boolean refused) {
         var dialect = new CsvDialect("\t", false, "\\N", List.of("id", "body"));
         byte[] file = utf8(text.replace('~', '\t').replace(';', '\n'));
 
-        FileFault fault = new CsvReader(COLUMNS)
-                .read(
-                        FileContent.of(MemorySegment.ofArray(file)),
-                        CsvFiles.options(dialect, Compression.NONE),
-                        PathValues.NONE,
-                        RowReader.RowGroups.ALL,
-                        _ -> {})
-                .deferredFault();
+        FileFault fault = catchThrowableOfType(FileFault.class, () -> read(file, dialect, Compression.NONE));
 
         assertThat(fault == null ? null : fault.code()).isEqualTo(refused ? Code.FILE_UNSUPPORTED : null);
     }

@@ -470,9 +470,13 @@ class DeltaReadingsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"deletionVectors, reserved", "typeWidening,"})
-    void sparkReservesANameWhereRowsCanBeMasked(String feature, String fault) throws Exception {
-        String name = "__delta_internal_is_row_deleted";
+    @CsvSource({
+        "deletionVectors, __delta_internal_is_row_deleted, reserved",
+        "deletionVectors, _metadata, reserved",
+        "deletionVectors, _tmp_metadata_row_index, reserved",
+        "typeWidening, _metadata,"
+    })
+    void sparkReservesANameWhereRowsCanBeMasked(String feature, String name, String fault) throws Exception {
         job = Inputs.job(delta.folder, "id int", name + " string");
         delta.commit(
                 protocol(feature),

@@ -1,5 +1,6 @@
 package shardproof.input.iceberg;
 
+import shardproof.common.KnownBug;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -932,7 +933,41 @@ class IcebergTrapsTest {
 
     @Test
     void aColumnThatJoinsTheNameMappingChangesNoImportedFile() throws Exception {
+        assertANewColumnChangesNoFile("counts");
+    }
+
+    @Test
+    @KnownBug("a new column without statistics voids a table that has a name mapping")
+    void norDoesOneWithoutStatistics() throws Exception {
+        assertANewColumnChangesNoFile("none");
+    }
+
+    @Test
+    void aDroppedColumnWithoutStatisticsIsStillMapped() throws Exception {
+        importWithMapping(Map.of(1, 9L));
+        job = Inputs.job(folder, "id int");
+
+        iceberg.table.updateSchema().deleteColumn("body").commit();
+
+        assertThat(rows()).containsExactly("1", "2", "3");
+    }
+
+    private void assertANewColumnChangesNoFile(String metrics) throws Exception {
         job = Inputs.withArchive(job, new SideSettings(null, Map.of(), List.of("later"), List.of()));
+        importWithMapping(Map.of(1, 9L, 2, 9L));
+        iceberg.table
+                .updateProperties()
+                .set(TableProperties.DEFAULT_WRITE_METRICS_MODE, metrics)
+                .commit();
+        List<StoredFile> before = identities();
+
+        iceberg.table.updateSchema().addColumn("later", Types.LongType.get()).commit();
+
+        assertThat(identities()).isEqualTo(before);
+        assertThat(rows()).isEqualTo(ALL);
+    }
+
+    private void importWithMapping(Map<Integer, Long> columnSizes) throws IOException {
         iceberg = new IcebergFolder(folder, 2);
         iceberg.table
                 .updateProperties()
@@ -940,14 +975,7 @@ class IcebergTrapsTest {
                         TableProperties.DEFAULT_NAME_MAPPING,
                         NameMappingParser.toJson(MappingUtil.create(IcebergFolder.SCHEMA)))
                 .commit();
-        iceberg.append(iceberg.write(ROWS, "COMPRESSION snappy", 3)
-                .withMetrics(new Metrics(3L, Map.of(1, 9L, 2, 9L), null, null, null)));
-        List<StoredFile> before = identities();
-
-        iceberg.table.updateSchema().addColumn("later", Types.LongType.get()).commit();
-
-        assertThat(identities()).isEqualTo(before);
-        assertThat(rows()).isEqualTo(ALL);
+        iceberg.append(iceberg.write(ROWS, "", 3).withMetrics(new Metrics(3L, columnSizes, null, null, null)));
     }
 
     private void assertMisleadsOnlyPyicebergsFilters(Misreading warning) throws Exception {

@@ -163,11 +163,13 @@ public final class ErasedRows {
                 records,
                 picked -> sums.after(
                                 Remainder.of(picked.record()), picked.record().shard(), picked.pick(), added)
-                        .thenCombine(sums.sum(picked.pick(), List.of(added)), (resting, selected) -> {
+                        .thenCombine(sums.sum(picked.pick(), List.of(added)), Map::entry)
+                        .thenCompose(both -> {
+                            var resting = both.getKey();
+                            var selected = both.getValue();
                             remainderOf(picked.record(), selected, resting);
                             return subtractFromBase(picked, added, selected, resting);
-                        })
-                        .thenCompose(base -> base));
+                        }));
     }
 
     /**

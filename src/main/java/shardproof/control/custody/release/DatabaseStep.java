@@ -199,7 +199,8 @@ final class DatabaseStep {
     void abandon() {
         var _ = forgetSlices();
         var _ = CompletableFuture.allOf(reads.values().toArray(CompletableFuture<?>[]::new))
-                .handle((_, _) -> forgetSlices());
+                .handle((_, _) -> null)
+                .thenCompose(_ -> forgetSlices());
     }
 
     /**
