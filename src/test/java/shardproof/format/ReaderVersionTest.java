@@ -15,7 +15,7 @@ import shardproof.common.Json;
 
 /** Any change of the reader's code forces a decision on its version, since a stricter rule need not bring a new message. */
 class ReaderVersionTest {
-    private static final String REVIEWED = "10 5cbcaa562e1f";
+    private static final String REVIEWED = "10 0d074e34611d";
 
     private static final List<String> FOLDERS = List.of("format", "row", "input/table", "input/delta", "input/iceberg");
 

@@ -33,7 +33,7 @@ import tools.jackson.databind.JsonNode;
 final class DeltaTable {
     private static final String COLUMN_MAPPING = "columnMapping";
     static final String DELETION_VECTORS = "deletionVectors";
-    
+
     /** Spark adds columns of these names to a scan that leaves rows out. */
     private static final Set<String> RESERVED_BESIDE_VECTORS =
             Set.of("__delta_internal_is_row_deleted", "_metadata", "_tmp_metadata_row_index");

@@ -11,7 +11,6 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.google.common.primitives.Bytes;
 import java.io.ByteArrayOutputStream;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -27,12 +26,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.Code;
-import shardproof.format.FileContent;
 import shardproof.format.FileFault;
 import shardproof.format.FileFormat.Compression;
 import shardproof.format.MemoryBudget;
-import shardproof.format.PathValues;
-import shardproof.format.RowReader;
 import shardproof.job.CsvDialect;
 import shardproof.row.Column;
 

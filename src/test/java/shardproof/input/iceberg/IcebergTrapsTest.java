@@ -1,6 +1,5 @@
 package shardproof.input.iceberg;
 
-import shardproof.common.KnownBug;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -59,6 +58,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.Code;
+import shardproof.common.KnownBug;
 import shardproof.format.FileFault;
 import shardproof.format.LibraryWriter;
 import shardproof.format.Misreading;
