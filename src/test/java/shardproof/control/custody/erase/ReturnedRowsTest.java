@@ -328,7 +328,7 @@ class ReturnedRowsTest extends OnErasures {
         erase(setting(matching("id", 4), "body", null));
         List<Row> redacted = List.of(Row.of(0, 4).withBody(null));
         site.write(archive(0) + "-4", redacted);
-        assertThat(Site.reason(site.verify(), 0)).contains("in the export too");
+        assertThat(Site.reason(site.verify(), 0)).contains("belongs in no export");
 
         site.write(Site.source(0) + "-4", redacted);
 
