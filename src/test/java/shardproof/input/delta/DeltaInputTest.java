@@ -24,6 +24,8 @@ class DeltaInputTest extends InputContract<DeltaInput.LogPiece> {
     private static final List<ObjectNode> TABLE =
             List.of(DeltaFolder.protocol("deletionVectors"), DeltaFolder.metadata(DeltaFolder.COLUMNS, "", ""));
 
+    private static final int ROW_GROUP_ROWS = 2048;
+
     private final List<ObjectNode> adds = new ArrayList<>();
     private final Map<Long, Place> places = new HashMap<>();
     private DeltaFolder delta;
@@ -38,13 +40,13 @@ class DeltaInputTest extends InputContract<DeltaInput.LogPiece> {
         delta.commit(TABLE.toArray(ObjectNode[]::new));
     }
 
-    /** The contract deletes a row of a file with several row groups, which delta-rs misreads. */
+    /** One case deletes a row of a file with several row groups, which delta-rs misreads. */
     @Override
     protected Job job() {
-        return Inputs.inTable(
-                Inputs.job(delta.folder, "id int", "body string"),
-                TableSettings.Format.DELTA,
-                List.of(QueryEngine.DELTA_RS));
+        Job job = Inputs.job(delta.folder, "id int", "body string");
+        return places.size() > ROW_GROUP_ROWS
+                ? Inputs.inTable(job, TableSettings.Format.DELTA, List.of(QueryEngine.DELTA_RS))
+                : job;
     }
 
     @Override

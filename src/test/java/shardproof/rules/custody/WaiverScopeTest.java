@@ -61,6 +61,15 @@ class WaiverScopeTest {
     }
 
     @Test
+    void oneShardsRiskRefusesNoOther() {
+        var scope = new WaiverScope("why", List.of());
+        scope.add(1, risk(Risk.Kind.ACCEPTED_LOSS));
+
+        assertThat(scope.refusal(1)).isNotNull();
+        assertThat(scope.refusal(2)).isNull();
+    }
+
+    @Test
     void nothingIsAdvisedWhileARiskIsUnknown() {
         var outage =
                 new Risk(Risk.Kind.LAST_COPY, "far", List.of(LATER), List.of(), new Refusal(Code.CREDENTIALS, "403"));
