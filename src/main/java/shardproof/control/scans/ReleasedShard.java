@@ -58,7 +58,17 @@ public final class ReleasedShard {
     private final ReleasedFingerprints fingerprints;
 
     /** A released source, and how the job asks about another export than this one, if it does. */
-    public record StandIn(Decision.Source source, @Nullable Refusal objection) {}
+    public record StandIn(Decision.Source source, @Nullable Refusal objection) {
+        /**
+         * With what a reading of the released files has found. Those may go at any time, so one that has just gone does not
+         * displace the objection that the verdict is about another export than the job's.
+         */
+        public StandIn objecting(@Nullable Refusal found) {
+            return found == null || (objection != null && found.code() == Code.FILE_CHANGED)
+                    ? this
+                    : new StandIn(source, found);
+        }
+    }
 
     /** What became of the released files, if some are gone or overwritten. */
     private record Losses(boolean filesGone, boolean overwritten, String words) {}

@@ -102,12 +102,10 @@ public final class CompareStage {
         return archive().thenCompose(read -> left).thenCompose(found -> {
             Refusal contradiction = found.contradiction();
             if (contradiction == null) {
-                var doubted = new ReleasedShard.StandIn(standIn.source(), found.doubt());
-                return compare(shard, ScanStage.Source.NONE, found.doubt() == null ? standIn : doubted, found.whole());
+                return compare(shard, ScanStage.Source.NONE, standIn.objecting(found.doubt()), found.whole());
             }
             if (audit) {
-                var objected = new ReleasedShard.StandIn(standIn.source(), contradiction);
-                return compare(shard, ScanStage.Source.NONE, objected, found.whole());
+                return compare(shard, ScanStage.Source.NONE, standIn.objecting(contradiction), found.whole());
             }
             if (listing.digest(shard).equals(standIn.source().files())) {
                 return openSource(shard);

@@ -196,11 +196,11 @@ class AlarmsTest extends OnErasures {
         site.write(archive(3), Row.all(3));
         audit();
         assertThat(text())
-                .contains("delete them again", "workspace 3, in shard 0: 0 owed, 3 found")
-                .doesNotContain("keep any added row");
+                .contains("has given up are back", "keep every row", "workspace 3, in shard 0: 0 owed, 3 found")
+                .doesNotContain("keep any added row", "delete them again");
         site.delete(archive(0));
         audit();
-        assertThat(text()).contains("keep any added row").doesNotContain("delete them again");
+        assertThat(text()).contains("keep any added row").doesNotContain("has given up are back");
     }
 
     @Test

@@ -25,6 +25,7 @@ import shardproof.api.JobStatus;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.ShardStatus;
+import shardproof.api.UnavailableException;
 import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.common.Json;
@@ -257,6 +258,9 @@ class CertifiedRowsTest extends OnSite {
             site.call(new Request.Import(export));
             site.delete(archive(2) + ".late");
 
+            // Nothing orders the two ledgers' archives, so a job file must choose first.
+            assertThatThrownBy(this::audit).isInstanceOf(UnavailableException.class);
+            site.verifyAs(Site.JOB.replace("path: ", "path: first/"));
             assertThat(codes(audit())).containsExactly(null, null, Code.UNACCOUNTED);
         }
     }

@@ -46,6 +46,8 @@ class GateNewsTest extends OnErasures {
             }
         });
 
+        // The file changes under a proof, which says nothing of its rows until the gate is repeated.
+        assertThat(site.release(0, null).code()).isEqualTo(lost ? Code.TRY_AGAIN : null);
         assertThat(site.release(0, null).code()).isEqualTo(lost ? Code.RELEASED_ROWS_AT_RISK : null);
     }
 
