@@ -8,6 +8,11 @@ product changes, so this index marks those that a later one has replaced. [The m
 ## Custody: releases, audits and restores
 
 - [One record of what an archive owes](obligations.md)
+- [Evidence belongs to an archive](one-archive.md)
+- [A permission needs positive evidence](last-check.md)
+- [A waiver covers only what its giver was shown](marked-risks.md)
+- [One entry and one link](one-entry-and-one-link.md)
+- [A list names exactly its rows, and belongs to the archive](exact-lists.md)
 - [The gate](the-gate.md) is **replaced in part** by [no-guess-at-the-gate.md](no-guess-at-the-gate.md).
 - [Top-ups, and picking rows by their keys](top-ups.md)
 - [A report claims only what it compared](reports-claim-what-they-compared.md)
@@ -146,6 +151,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [What a deletion from a database may rest on](database-guards.md)
 - [Reading CSV exactly](reading-csv-exactly.md)
 - [What engines read from a table](what-engines-read.md)
+- [Tables with a past](table-histories.md)
 - [Ordinary files pass, with warnings](ordinary-files.md)
 - [CSV as a source or an archive](csv.md)
 - [Tables without a shard column](tables-without-a-shard-column.md)
@@ -263,6 +269,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [What obligations and pinned places cost](cost-of-the-rules.md)
 - [What the fixes after 0.7.0 cost](cost-of-the-fixes.md)
 - [What the five cures cost](cost-of-the-cures.md)
+- [What the fixes of 0.10.0 cost](cost-of-0.10.md)
 
 ## Testing
 
@@ -283,6 +290,8 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Trying to lose a row through the command line](careless-operator-review.md)
 - [Trying to lose a row again, after the work on speed](careless-operator-review-0.5.md)
 - [Tests that were changed or removed](changed-tests.md)
+- [The changes to existing tests since 0.9.0](changed-tests-0.10.md)
+- [The outcome of every known bug of 0.9.0](outcomes-of-known-bugs.md)
 - [Trying the testers' own fixes](late-fixes-tried-again.md)
 - [Fault tests that were replaced, read by a second model](replaced-fault-tests.md)
 - [Fault tests that changed after 0.4.0, read by a second model](replaced-fault-tests-0.5.md)

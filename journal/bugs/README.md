@@ -1,7 +1,7 @@
 # Notes on bugs
 
 `python3 tools/journal/bug_index.py` writes this index. A note stands under the package of the first test that it names.
-Notes are not rewritten, so **left open** tells how the bug stood then. The [known issues](../../docs/known-issues.md) are those of today.
+Notes are not rewritten, so **left open** tells how the bug stood then. The [known issues](../../README.md#known-issues) are those of today.
 
 ## `certificate`
 
@@ -20,11 +20,14 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [An audit uses the kept map](audit-uses-kept-map.md)
 - [`BASH_ENV` could undo the launcher's locale](bash-env-undoes-locale.md)
 - [The release archive lost the text of Bouncy Castle's licence](bouncy-castle-licence-left-out.md)
+- [The audit of a bundle passed on an abandoned copy](bundle-audit-missed-move.md)
 - [A bundle knew nothing of a shard that was only checked](bundle-audit-passes-checked-shard.md) (**left open**)
 - [`cancel` did not reach an audit of a moved archive](cancel-misses-moved-audit.md)
 - [The manual let a passed `check` delete files with rows outside the range](check-permits-rows-outside-range.md)
 - [A checkpoint did not recognise a job that an older bundle had restored](checkpoint-misses-bundle-of-0.8.md)
 - [Checkpoints miss a ledger at another place, and a lost void after further writes](checkpoints-guard-one-place.md)
+- [Checkpoints lost track of a job's older bundles](checkpoints-lost-track-of-bundles.md)
+- [A closed list stayed behind when its archive was migrated](closed-list-stays-behind-migration.md)
 - [An archive partitioned by a column named `shard` could not be described](column-named-shard.md)
 - [Of two bundles with one name, one was lost](concurrent-bundles-overwrite.md)
 - [A key with a control character stopped the deletion of its batch](control-character-stops-deletion.md)
@@ -41,7 +44,9 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [An interrupt in a command's first moments was lost](early-interrupt-is-lost.md)
 - [An export that died before the first file of a batch passed](empty-batch-passes.md)
 - [`delete-released` took an object that was written again with equal bytes](equal-object-written-again-is-deleted.md)
+- [`erase` on a live archive failed for good after a loss of the scratch](erase-stuck-after-scratch-loss.md)
 - [An erasure before any gate could not be backed up](erasure-before-gate-had-no-backup.md)
+- [An erasure made a verified late twin owed, and its top-up was refused for good](erasure-owes-unreleased-late-row.md)
 - [An erasure selected another field in a job that named headerless CSV differently](erasure-selects-another-field-of-headerless-csv.md)
 - [An erasure took another job's field for the value of a folder](erasure-takes-a-field-for-a-folder.md)
 - [The walk-through's pipeline aborted once as it ended](example-pipeline-aborts-at-exit.md)
@@ -55,6 +60,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A `verify --release` that failed kept an earlier list of files to delete](failed-verify-keeps-earlier-list.md)
 - [A second job's first `verify --shards` was refused as `work-store`](first-listing-lacks-twins-files.md)
 - [A row outside the range hid in a folder inside it](folder-moves-rows-into-range.md)
+- [`forget` ended an obligation without a record](forget-left-no-record.md)
 - [A nearly full disk gave a bundle that could not be restored](full-disk-gave-empty-bundle.md)
 - [A temporary folder that was full for a moment spoilt a node for good](full-tmp-spoils-node.md)
 - [MariaDB's guard dropped the row of a prepared transaction](guard-drops-prepared-xa-row.md)
@@ -91,14 +97,20 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [`status` exited 0 while an archive file could not be read](k21-status-passes-an-unreadable-archive.md)
 - [A killed deletion went on](killed-deletion-goes-on.md)
 - [The guarded deletion lost a local file that was written at the last moment](last-moment-write-on-a-disk.md) (**left open**)
+- [`verify` and `audit` each waited for the other to end an erasure](late-twin-keeps-erasure-open.md)
 - [A late version stayed hidden if its deletion had no answer](late-version-stays-hidden.md)
 - [A later job of headerless CSV took another row for an erased one](later-csv-job-reads-list-by-name.md)
+- [A later job's acceptance changed the erasing job's list](later-job-accepts-for-erasing-job.md)
 - [A name in Latin-1 was called a symbolic link](latin1-name-is-called-a-link.md)
 - [A tight limit on memory or open files ends the JVM with status 1](limits-exit-as-mismatch.md)
+- [A list freed a row with the same key in another range](list-frees-same-key-in-next-range.md)
+- [An audit went on passing where a list had freed too much](list-of-0-9-0-has-freed-too-much.md)
+- [Lists were borrowed from the wrong archive, or too late](lists-borrowed-from-the-wrong-archive.md)
 - [One lost page of a manifest stopped every later bundle](lost-page-blocks-all-bundles.md)
 - [`map` wrote a tenant as another value](map-writes-another-value.md)
 - [A saved scan went on ignoring a tenant that the map had gained](mapped-tenant-stays-ignored.md)
 - [After a released top-up, an ignored acceptance left no doubt](mended-top-up-passes-loss-after-upgrade.md)
+- [A folded list missed a row that was redacted and then deleted](merged-lists-miss-purged-row.md)
 - [The guarded deletion took an overwritten file on MinIO](minio-ignores-guarded-deletion.md) (**left open**)
 - [The repair of a `missing` key could overwrite another range's released row](missing-key-advice-overwrites-released-row.md)
 - [A file without a key made evidence look forged](missing-key-looks-like-forgery.md)
@@ -106,12 +118,14 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A URL in the wrong place was repeated with its password](mistyped-url-shows-password.md)
 - [A twin passed on a certified row's copy once its tenant had another shard](moved-tenant-twin-needs-no-copy.md)
 - [Two named jobs still selected different rows by a folder's name](named-jobs-select-different-rows.md)
+- [A new job took the list of the table beside its own](new-job-takes-other-tables-list.md)
 - [The text `Null` in a folder's name passed, though DuckDB reads it as NULL](null-folder-misleads-duckdb.md)
 - [A key's source files crowded out its archive files](offender-files-crowded-out.md)
 - [`offenders | head` worked on](offenders-works-on-without-a-reader.md)
 - [The manual's offline script rejected a certificate of `unique: false`](offline-script-rejects-v4.md)
 - [One absent certificate stopped the check of all shards](one-absent-certificate-stops-all-shards.md)
 - [A process on one core takes more than 1 GB](one-core-exceeds-a-gigabyte.md)
+- [An open deletion took a row that was only to be redacted](open-deletion-takes-redacted-row.md)
 - [A job under `rule: origin` could release the last copy of another job's origins](origin-excuses-a-last-copy.md)
 - [A full disk under `--out` exits with 3](out-full-disk-exit-3.md)
 - [A file that was overwritten after its release was deleted](overwritten-file-deleted-by-name.md) (**left open**)
@@ -119,6 +133,10 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [`release` printed a table's live file](pyiceberg-data-path-released.md)
 - [A default was compared in place of a table's column](range-hides-case-variant.md)
 - [A repeated release kept the identifier of a server that had restarted](receipt-keeps-old-server.md)
+- [A redaction closed with its text still there](redaction-closes-with-its-text-left.md)
+- [A redaction's list took an unselected row](redaction-list-takes-unselected-row.md)
+- [A redaction moved rows out of another job's range](redaction-moves-rows-out-of-other-range.md)
+- [An audit that read nothing called a sound list lost](refused-audit-calls-list-lost.md)
 - [A JVM that did not start looked like a MISMATCH](refused-jvm-flags-exit-1.md) (**left open**)
 - [Restoring the latest bundle did not end the refusal that asked for it](refused-restore-keeps-checkpoint-ahead.md)
 - [`release` printed a file that a branch needed](release-breaks-imported-branch.md)
@@ -127,7 +145,11 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [The release and the guard each misjudged a replication group](replication-groups-are-misjudged.md)
 - [A list without places deleted a mirror's files](respelt-source-loses-its-place.md)
 - [`restore` took a damaged bundle in silence](restore-accepts-damaged-bundle.md)
+- [A restore forgot a migration](restore-forgot-migration.md)
+- [A restore undid a longer lifetime, a stolen key and a revocation](restore-undid-stricter-terms.md)
 - [A rollback was blamed on an earlier drill](rollback-blamed-on-a-drill.md)
+- [A second redaction looked like a return](second-redaction-looks-like-return.md)
+- [The scratch named the selected tenants](selected-tenants-stay-in-scratch.md)
 - [A folder `month=+1` counted as another month](signed-folder-hides-duplicates.md)
 - [A source's folder `region=eu/` was ignored](source-folder-column-lost.md)
 - [A source that was partitioned by a float of 32 bits or by bytes was refused](source-folder-spelling-refused.md)
@@ -143,6 +165,9 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [Late rows that were archived twice passed on their own earlier verdict](top-up-passes-doubled-late-rows.md)
 - [After a restore, twins of a lost top-up passed on its copies](twins-of-a-lost-top-up-pass.md)
 - [Late twins passed on the copy that another job owed](twins-pass-on-another-jobs-copy.md)
+- [A job without a certificate released erased rows](uncertified-job-takes-erased-rows.md)
+- [A checkpoint that could not be read was deleted](unreadable-checkpoint-was-dropped.md)
+- [A job that was not restored lost its last copy](unrestored-job-lost-last-copy.md)
 - [A stopped replica passed for a primary](unseen-replica-is-released.md)
 - [An upgrade or a new column blocked a half-deleted table](upgrade-blocks-half-deleted-xml-table.md)
 - [Archive rows were released in a folder that a column's value made hidden](value-folder-hidden.md)
@@ -183,6 +208,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A cell opened a shard of the job that was viewed before](page-opens-last-jobs-shard.md)
 - [A paused follower held a credential's reads](paused-follower-blocks-reads.md)
 - [A reader could fetch shard maps, scripts and the bounds of slices](reader-fetches-maps-and-slices.md)
+- [A reader could void every verdict](reader-voided-every-verdict.md)
 - [A recovery from empty disks let a revoked operator back in](recovery-forgets-revocation.md) (**left open**)
 - [`credentials renew` said to copy the authority's folder to a node](renewal-advises-copying-the-authority.md)
 - [A restarted follower passed answers on under epoch 0](restarted-node-states-epoch-zero.md)
@@ -307,6 +333,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [Two new kinds of heir lacked something that was owed](heir-with-fewer-owed-values.md)
 - [An acceptance that 0.7.0 ignored left restored rows unowed](ignored-acceptance-passes-loss.md)
 - [An interrupted erasure left its values in the work store](interrupted-erase-keeps-values.md)
+- [A killed acceptance left the old home](killed-acceptance-left-old-home.md)
 - [A killed erasure lost its tally, and a later acceptance undid it](killed-erase-loses-tally.md)
 - [A killed withdrawal left another erasure without its remainder](killed-withdraw-loses-other-erasure.md)
 - [A withdrawal added a late row back twice](late-row-added-back-twice.md)
@@ -339,9 +366,11 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A repeated request became a second act](repeated-act-is-a-new-act.md)
 - [A repeated erasure outlived its withdrawal](repeated-erase-outlives-withdrawal.md)
 - [A repeated acceptance hid the loss that the first had accepted](repeated-gone-hides-its-loss.md)
+- [Two kinds of repeated request got the wrong answer](repeats-got-wrong-answers.md)
 - [A restore after a check hid one loss, and invented another](restore-after-check-passes-loss.md)
 - [A restore ended the account of a certified shard that had left the map](restore-forgets-dropped-shard.md)
 - [A withdrawal that met a closing in a restore let erased rows pass](restore-revives-outdated-remainder.md)
+- [A restored erasure waited for a forgotten job](restored-erasure-awaited-forgotten-job.md)
 - [Restored rows still needed a waiver after a top-up](restored-rows-need-waiver-after-top-up.md)
 - [Restored rows were not owed again after a top-up](restored-rows-not-owed-after-top-up.md)
 - [After `retire`, an erased tenant became owed again where 0.8.0 had refused](retire-lets-erased-tenant-return.md)
@@ -374,10 +403,13 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A bundle did not say that it lacked a forgotten job's manifest](bundle-silent-on-forgotten-manifest.md)
 - [A certificate from before a restore let erased rows back](certificate-before-restore-admits-erased-rows.md)
 - [An empty release stood in for an export that was absent](empty-release-stands-in-for-absent-export.md)
+- [`verify --release` exited with 3 for a refused gate](failed-gate-exits-with-3.md)
 - [A fork outlived the withdrawal of both its erasures](fork-outlives-withdrawals.md)
 - [The archive of a release by 0.6.0 never counted as lasting](home-from-before-pins-is-never-believed.md)
 - [An import of `null` was answered with 500](import-of-null.md)
 - [Programs written for 0.8.0 could no longer move key indexes](key-transfer-needed-offset.md)
+- [A bundle with a further release sent a job back to its old archive](later-bundle-moved-job-back.md)
+- [The bundle of a migrated job was refused on another machine](migrated-bundle-refused-elsewhere.md)
 - [An older bundle sent a job with only checks back to its old archive](older-bundle-moves-checked-job-back.md)
 - [One release before a restore leaves the bundle's shards no top-up (open)](release-before-restore-strands-top-up.md)
 - [A restore deleted the key index of checked rows](restore-deletes-key-index.md)
@@ -397,16 +429,21 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 
 ## `control.custody.release`
 
+- [The gate still counted an abandoned copy of another job's rows](abandoned-copy-of-other-jobs-rows.md)
 - [Advice suggested `retire` where only a second worker was missing](advice-hides-missing-second-worker.md)
 - [The advice to keep the copies of misplaced rows named only one tenant](advice-names-one-misplaced-value.md)
 - [An API check without a certificate skipped the guards](api-check-skips-guards.md)
 - [An archive under once released names stops other tables' gates](archive-moved-back-stops-all-gates.md)
+- [`audit --all` passed on a mirror](audit-all-passes-on-a-mirror.md)
 - [An audit passed what might be the source of a release from before pins](audit-exempts-releases-before-pins.md)
 - [An audit refuses a late file that expires with its own obligation (open)](audit-holds-late-file-to-longest-obligation.md)
+- [A failed audit of migrated rows raised no alarm](audit-of-migrated-rows-raises-no-alarm.md)
 - [After a wipe, an audit passed a renamed source as the archive](audit-passes-renamed-source-after-wipe.md)
 - [The gate took an audited backup for a job's new archive](audited-backup-taken-for-next-home.md)
 - [Five more audits passed the loss of rows that were deleted without a known release](audits-after-a-restore.md) (**left open**)
 - [Audits on a timer starved a slow gate](audits-starve-a-slow-gate.md)
+- [A backup became the archive when its job skipped the real one](backup-behind-skip.md)
+- [A backup in a sibling folder became the archive without `--moved`](backup-in-spelt-out-folder.md)
 - [A release that the ledger had lost protected nothing](blank-stops-no-lossy-release.md)
 - [A certificate gives way to a later export](certificate-gives-way.md) (**left open**)
 - [A renamed archive was released without one of its columns](chain-after-archive-moved.md)
@@ -425,6 +462,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [Checked rows that were compacted with late ones stop other tables' gates](compacted-check-stops-all-gates.md)
 - [A copied source was taken for its archive](copied-source-taken-for-archive.md)
 - [Workers on an exact copy do not notice rot in the original](copy-with-the-same-listing.md)
+- [A damaged mirror put the sound archive in doubt](damaged-mirror-stops-sound-archive.md)
 - [Deleting a source file that the archive links voided the other shards](deleting-hard-linked-source-voids-all.md)
 - [A detached audit refused a release of 0.3.0 whose columns were reordered](detached-audit-misses-former-order.md)
 - [A verdict from before a doubt accounted for its shard for good](doubt-keeps-older-verdicts.md) (**left open**)
@@ -433,12 +471,15 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [An edit took back a lifetime that an earlier edit had extended](edit-shortens-extended-lifetime.md)
 - [A source that was last listed as empty was not asked about replication](emptied-source-not-asked.md)
 - [An export without a release let a checked job be forgotten](empty-import-frees-checked-job.md)
+- [One empty listing turned off the test for a gateway](empty-listing-counts-as-deletion.md)
 - [A verdict was voided when its released files could be read again](ended-objection-voids.md)
 - [Another job's audits starved an erasure](erase-starved-by-sharers-audits.md)
 - [In a large archive, not even a small shard's files were all asked](expiry-asks-few-files-of-small-shard.md)
 - [A source that could not be read again confirmed its release](failed-reread-confirms-old-release.md)
 - [A faithful migration was refused for a unit that a home once had](faithful-migration-refused-for-units.md)
+- [`forget` took the knowledge of rot away](forget-drops-known-rot.md)
 - [A command that waited for a listing of a forgotten job never ended](forgotten-job-strands-a-listing.md)
+- [A gate answered on a listing from before a slow proof](gate-answers-on-an-old-listing.md)
 - [The gate counted an abandoned copy after any run that had not found the rows](gate-counts-abandoned-copy.md)
 - [On Amazon, the gate ignored the date that a file announced](gate-ignores-announced-expiry.md)
 - [A gate under way missed the withdrawal of an erasure](gate-misses-withdrawal.md)
@@ -466,6 +507,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A moved archive with renamed columns was released as another table](known-moved-archive-other-table.md)
 - [An owed column that was left only in file names was released](known-owed-column-in-file-names.md)
 - [A gate of over 300,000 files missed a file with a new, dead key](large-gate-trusts-recorded-keys.md) (**left open**)
+- [A refusal hid the late rows that caused it](late-rows-elsewhere-go-unnamed.md)
 - [A leader that may list the archive, but not ask when it expires](leader-may-not-ask-about-expiry.md)
 - [A live archive's gate said `try-again` for ever once scratch was lost](live-gate-stuck-after-scratch-loss.md)
 - [A migrated archive was refused at its old path](migrated-archive-at-old-path.md)
@@ -477,24 +519,36 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [An erasure in one table blocked every narrower table for good](narrower-table-blocked-for-good.md) (**left open**)
 - [Workers on an older copy are believed while no node gets an answer from the real store](no-node-answers-from-the-real-store.md)
 - [A false pass of an earlier version got through the gate if the shard had been released](old-release-never-judged-again.md)
+- [One readable file vouched for files whose key was gone](one-file-vouches-for-a-lost-key.md)
 - [One worker alone asked another job's store about replication](one-worker-asks-about-replication.md)
 - [One worker's view hid the replication of deletions](one-worker-hides-replication.md)
+- [A gate asked only witnesses in another table's archive](other-archive-is-asked-only-by-witnesses.md)
 - [A bad read by another table's gate put no archive in doubt](other-gates-read-casts-no-doubt.md)
 - [Another shard's unfinished batch contradicted a release](other-shards-batch-refuses-release.md)
+- [An outage elsewhere advised giving rows up](outage-advises-retire.md)
 - [An archive that was moved in part fails its audit (open)](partly-moved-archive-reports-loss.md)
 - [A receipt named callers who had asked for no release](receipt-names-bystanders.md)
 - [Counting again refused each finished shard](recount-refuses-finished-shard.md)
+- [A release missed a move for good](release-misses-a-move.md)
+- [The release of a mirror moved another job's home](release-of-mirror-moves-home.md)
 - [Released keys were `extra` under another name for the key](released-keys-extra-under-other-key-name.md)
 - [A run that releases skipped the test for a recovery](releasing-run-skips-recovery-test.md)
 - [A job that compared every column was refused for good](renamed-key-refused-for-good.md)
 - [Under another key, a renamed released folder was an archive](renamed-release-under-other-key.md)
+- [The gate missed replication into an archive that had its own archive's path](replica-under-own-archives-path.md)
+- [Replicas were looked for among 16 files](replicas-beyond-the-sample.md) (**left open**)
+- [The job of a request skipped a rule](request-job-skips-the-count.md)
 - [A restore took a certificate for another range for a later wave](restore-counts-other-range.md)
 - [A restore dropped a check that the release had never known](restore-drops-check-after-release.md) (**left open**)
+- [A restore forgot rot that an audit had found](restore-forgets-rot.md)
+- [A restored job moved to a backup in another store](restored-job-moves-to-backup.md)
 - [Reusing a forgotten job's name ended the protection of its archive](reused-name-settles-forgotten-job.md)
 - [A revoked worker's false result was certified again for a released shard](revocation-spares-released-source.md)
 - [Revoked keys of a source hid from an audit that the archive expires](revoked-source-keys-hide-expiry.md)
+- [Rot in a migrated archive stopped no gate](rot-in-migrated-archive.md)
 - [A reused file name hid a renamed source](same-name-hides-renamed-source.md)
 - [On SeaweedFS a deleted archive file left its shard VERIFIED](seaweedfs-deleted-file-stays-verified.md)
+- [A job that shared a damaged archive went on advising deletion](shared-damage-raises-no-alarm.md)
 - [A short outage made `check` say that the shard fails](short-outage-fails-check.md)
 - [A source's store that was shut down stopped later gates for good](shut-down-source-stops-gates.md)
 - [A source that did not answer counted as empty](silent-source-counts-as-empty.md)
@@ -534,17 +588,21 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A failed read was forgotten if its worker died first](finding-dies-with-worker.md)
 - [A failed read was dropped with its job](forgotten-job-drops-noted-finding.md)
 - [A finding missed a job that reached the file under another path](k6-bad-file-under-another-path.md)
+- [A killed rolling audit forgot the checksums that it was to compare](killed-rolling-audit-forgets-checksums.md)
+- [A cancelled run's read was dated by the next run](late-report-gets-later-time.md)
 - [A cut-off worker's late scan overruled a later finding of damage](late-report-overrules-damage.md)
 - [A live job passed a later wave on a scan that another job had contradicted](live-job-ignores-rot-before-its-verdict.md)
 - [Rot that looked like a mistake in a job file stopped no other job](other-jobs-failed-read-is-ignored.md)
 - [A listing that was refused for lack of memory voided nothing](refused-listing-voids-nothing.md)
 - [A rolling audit took an earlier read for its own](rolling-audit-took-a-late-report.md)
+- [Rot beside a compaction raised no doubt](rot-beside-compaction.md)
 - [Rot that a migration read as its source stopped no release](rot-read-as-a-source-is-ignored.md)
 - [An audit fetched a rotten file, and the gate stayed open](rot-seen-by-audit-stops-no-release.md) (**left open**)
 - [A scan from before a finding ended the doubt about a rotten file](scan-under-way-outlives-rot.md)
 - [A verdict was recorded although its second listing refused the shard](second-listing-refusal-ignored.md)
 - [A failed second read of a source stopped its worker for good](second-read-of-source-stops-worker.md)
 - [Undoing an edit ended a doubt without a read](undone-edit-forgets-bad-archive-file.md)
+- [Another job's read raised no doubt if its run never ended](unfinished-read-tells-nobody.md)
 
 ## `control.offenders`
 
@@ -556,6 +614,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 
 - [An acceptance lost its shard's tally, or another tenant's verified rows](acceptance-drops-tally-and-late-rows.md)
 - [Accepting one tenant failed the late rows of another](acceptance-forgets-top-up.md)
+- [An audit passed the loss of a late row that was accepted during a redaction](accepted-late-row-unowed-during-redaction.md)
 - [An audit passed the loss of accepted late rows](accepted-late-rows-unowed.md)
 - [An erasure without its values closed over a checked late row](checked-late-row-outlives-erasure.md)
 - [Rows with a dropped column were not found after a rewrite](dropped-column-in-other-units.md)
@@ -614,6 +673,10 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 ## `control.service`
 
 - [Each repair made the leader read every root](dropped-tally-read-every-root.md)
+
+## `control.simulation`
+
+- [An audit forgot that the job asks about another export](audit-drops-first-objection.md) (**left open**)
 
 ## `control.tasks`
 
@@ -694,6 +757,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 ## `input.database`
 
 - [A release of an absent table printed a script for lost rows](absent-table-relicenses-lost-rows.md)
+- [A repeated API request released a table on the slices of a check that had been given up](api-check-reuses-old-slices.md)
 - [An audit gave VERIFIED to a table of which it knew nothing](audit-verifies-unknown-table.md)
 - [An array of boxes was split at its commas](box-array-is-split-at-commas.md)
 - [A bundle holds a table's slices unencrypted](bundle-shows-slices.md)
@@ -743,6 +807,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A release passed what its script would refuse](release-ignores-cascade.md)
 - [A release took over an interrupted one's slices](release-reuses-stale-slices.md)
 - [One unreadable table ended every shard's run](released-table-stops-other-shards.md)
+- [A repeated request reused the slices of an abandoned one](repeated-id-reuses-old-slices.md) (**left open**)
 - [Restarts of a read collected all slices from a stale clone](retries-pass-address-of-two-primaries.md)
 - [A script reported a deletion that psql then rolled back](script-reports-deletion-that-is-rolled-back.md)
 - [A script from a logical replica stopped on enums and domains](script-stops-on-other-type-numbers.md)
@@ -813,7 +878,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [Spark read 1970 from a released Iceberg table](iceberg-millis-timestamps.md)
 - [Spark could not read a released Iceberg int](iceberg-small-unsigned.md)
 - [No lookup by UUID found a released row](iceberg-uuid-bounds-signed.md)
-- [An imported file with a further column passed](imported-file-with-unmapped-column.md)
+- [An imported file with a further column passed](imported-file-with-unmapped-column.md) (**left open**)
 - [pyiceberg read a renamed inner field as NULL](renamed-field-within-two-lists.md)
 - [Spark filled a NULL struct from its partition](struct-of-partitions.md)
 - [Spark failed on encodings and codecs of released tables](table-encodings-and-codecs.md)
@@ -849,6 +914,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [Forgetting one job broke the runs and requests of others](forget-breaks-other-jobs.md)
 - [Forgetting one job voided every verdict of every job](forget-voids-other-jobs.md)
 - [`history` skipped events between two pages](history-skips-release.md)
+- [An interrupted `verify` let an erasure close on a stale mark](interrupted-verify-closed-erasure.md)
 - [A listing with very many changes was never recorded](many-changes-never-void.md)
 - [Lists of misplaced rows voided each other for ever](misplaced-lists-void-each-other.md)
 - [A restored release of 0.3.0 could not be audited](old-bundle-loses-its-terms.md)
@@ -962,6 +1028,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 ## `rules.custody`
 
 - [A reason alone waived a risk that nobody had seen](bare-waiver-answers-unseen-risk.md)
+- [A release of 0.3.0 without terms protected no column](chain-on-old-release.md)
 - [A waiver for one risk also answered the others](waiver-covers-another-kind-of-risk.md)
 
 ## `scale`
@@ -1065,7 +1132,6 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A renamed column escaped the rule for chained jobs](chain-after-column-renamed.md)
 - [A rotten archive counted as whole for a source that was deleted on a check](chain-ignores-refused-archive-file.md)
 - [The chain rule missed a column's folder in another letter case](chain-misses-lowercased-folder.md)
-- [A release of 0.3.0 without terms protected no column](chain-on-old-release.md)
 - [Two Delta tables passed that delta-rs cannot open](delta-bounds-that-delta-rs-cannot-parse.md)
 - [One worker without rights refused every shard](denied-worker-refuses-every-shard.md)
 - [A short lack of file descriptors ended a control node's API for good](descriptor-shortage-ends-api.md)

@@ -26,7 +26,7 @@ import tools.jackson.databind.JsonNode;
  * writes this story for a new format.
  */
 @ParameterizedClass
-@ValueSource(ints = {6, 7, 8, 9, 10, 11, 12})
+@ValueSource(ints = {6, 7, 8, 9, 10, 11, 12, 13})
 class KeptStatesTest {
     @Parameter
     private int format;

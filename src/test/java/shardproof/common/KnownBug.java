@@ -12,7 +12,7 @@ import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 
 /**
- * Marks a {@code @Test} that shows one of the issues in docs/guarantees.md. It must fail an assertion, and is then reported as
+ * Marks a {@code @Test} that shows one of the known issues in README.md. It must fail an assertion, and is then reported as
  * skipped. Once it passes it fails, so that the mark and the known issue go with the bug.
  */
 @Target(ElementType.METHOD)

@@ -48,6 +48,7 @@ class LaterFieldsTest {
     @ParameterizedTest
     @CsvSource({
         "launcher-format-12.zip, ShelveActs sparing keepsVerdicts",
+        "launcher-format-13.zip, ShelveActs erasures",
         "jobs-of-0.9.0.zip, Misplaced lists sourceKeySum keysRepeat csv origin NoteTable onlyRetired relisted",
     })
     void soDoThoseOfItsRelease(String zip, String names) throws IOException {
