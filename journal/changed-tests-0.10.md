@@ -59,3 +59,13 @@ One new test also shows less than its name says. `CsvReaderTest.theTextFormatOfC
 ## Since that review
 
 `DeltaInputTest` excuses delta-rs only in the one case that needs it, and `WaiverScopeTest` again shows that one shard's risk refuses no other. The other two stay as described above.
+`verify` now refuses a text export, which `CsvJobsTest` shows.
+
+A second reviewer (a model) read the later changes:
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `AlarmsTest` | It expects the advice to keep rows that are back. | Stricter. |
+| `CertifiedRowsTest` | After a restore that leaves the archive open, it expects the refusal and runs `verify` first. | It follows the changelog, and now asserts that refusal's message, as the reviewer asked. |
+| `GateNewsTest` | A file that changes under a proof gives `try-again`, and the repeated gate the old code. | A little weaker as first written. It now asserts the first refusal's reason, as the reviewer asked. |
+| `ReturnedRowsTest` | It matches the reworded advice. | It hides [a lost piece of advice](bugs/redaction-strands-checked-top-up.md), which is a known issue now. |

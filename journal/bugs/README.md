@@ -358,7 +358,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [An erasure without its values failed sound archives, or closed early](overtaken-erasure-without-values.md)
 - [A paused leader wrote selected values after they had been swept](paused-leader-writes-values-late.md)
 - [A repeated release omitted a column that had been made uncompared since](receipt-omits-newly-uncompared-column.md)
-- [A redaction stranded a checked top-up](redaction-strands-checked-top-up.md)
+- [A redaction stranded a checked top-up](redaction-strands-checked-top-up.md) (**left open**)
 - [A refused restore left no trace of the bundle's releases](refused-restore-forgets-bundle.md)
 - [A release of an unfinished export by 0.7.0 still passed](released-source-escapes-new-listing-rules.md)
 - [A migration that renamed the selected column freed every row](renaming-migration-frees-all-rows.md)

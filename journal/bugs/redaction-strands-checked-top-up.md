@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `ReturnedRowsTest.aCheckedTopUpWhoseRowWasRedactedIsReleasedOnceItsExportIsRedactedToo`.
+
+**Left.** In 0.10.0 the refusal lost its words "erase it in the export too", when all advice that could end in deleting a last copy was reworded. The cure still works, but nothing names it. Redactions need advice of their own.

@@ -259,7 +259,9 @@ class CertifiedRowsTest extends OnSite {
             site.delete(archive(2) + ".late");
 
             // Nothing orders the two ledgers' archives, so a job file must choose first.
-            assertThatThrownBy(this::audit).isInstanceOf(UnavailableException.class);
+            assertThatThrownBy(this::audit)
+                    .isInstanceOf(UnavailableException.class)
+                    .hasMessageContaining("left open");
             site.verifyAs(Site.JOB.replace("path: ", "path: first/"));
             assertThat(codes(audit())).containsExactly(null, null, Code.UNACCOUNTED);
         }

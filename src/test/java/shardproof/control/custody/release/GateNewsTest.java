@@ -47,7 +47,11 @@ class GateNewsTest extends OnErasures {
         });
 
         // The file changes under a proof, which says nothing of its rows until the gate is repeated.
-        assertThat(site.release(0, null).code()).isEqualTo(lost ? Code.TRY_AGAIN : null);
+        var first = site.release(0, null);
+        assertThat(first.code()).isEqualTo(lost ? Code.TRY_AGAIN : null);
+        if (lost) {
+            assertThat(first.refusal()).contains("could not be looked for", Site.archive(3));
+        }
         assertThat(site.release(0, null).code()).isEqualTo(lost ? Code.RELEASED_ROWS_AT_RISK : null);
     }
 
