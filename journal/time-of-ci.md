@@ -19,3 +19,7 @@ With 6,748 tests it had grown to 26.6 minutes. Ten test JVMs instead of eight br
 
 With one JVM for every three cores, eight cores ran two, and the suite took 71 minutes. One for every two cores took 44, in a single run on an idle machine, and is the rule now.
 Spin also runs three checks at once there instead of one, since the tests wait for it. No test's limits, workload or seeds changed.
+
+`FaultRunTest` now runs last, and alone. It had failed at a load of 25 with "waited 120 s for an answer to certificate": its clients give a gate six seconds, and even a refusal took up to four. No promise was broken.
+One run each of 0.9.0 and 0.10.0, side by side at a load of 25 to 39, had 42 and 48 such timeouts in 278 s, and had reached their fourth and sixth fault. So the load explains the failure. That comparison is too coarse to show what the
+repeated listing of 0.10.0 costs a gate that others overtake, which is still to be measured. Longer timeouts lost, since they would change the test.
