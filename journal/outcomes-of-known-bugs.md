@@ -248,7 +248,7 @@ The test of a fixed bug shows the fix. That of an open one is expected to fail.
 | long_zstd_window_is_called_damage | Open, not tried yet | `OpenFilesTest` |
 | revoked_operator_still_removes_a_node | Fixed | `MembersTest` |
 | audit_breaks_verify_of_moved_archive | Open, not tried yet | `OpenWaitsTest` |
-| interrupted_gate_stalls_all_gates | Open, not tried yet | `OpenWaitsTest` |
+| interrupted_gate_stalls_all_gates | Fixed | `OpenWaitsTest` |
 | known_k58_verify_waits_for_forgotten_run | Open, not tried yet | `OpenWatchingTest` |
 | timeout_ignores_busy_state | Open, not tried yet | `OpenWaitsTest` |
 | withdrawal_waits_for_outage_of_source | Open, not tried yet | `OpenWaitsTest` |

@@ -237,6 +237,7 @@ Notes are not rewritten, so **left open** tells how the bug stood then. The [kno
 - [A repeated `forget` exited with 2](forget-repeat-fails.md)
 - [Restores, slow growth and listings at once could exhaust a leader's heap](growth-passes-the-budget.md) (**left open**)
 - [`history` had no trace of restored releases](history-lacks-restored-releases.md)
+- [An interrupted gate kept all other gates waiting](interrupted-gate-stalled-all-gates.md)
 - [`status` takes over a second beside three wrecked jobs](k28-status-is-slow.md)
 - [Control nodes run out of heap as jobs add up](k29-jobs-fill-heap.md) (**left open**)
 - [A release was recorded although its caller had been killed](killed-caller-is-recorded.md) (**left open**)

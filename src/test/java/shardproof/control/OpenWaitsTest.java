@@ -146,7 +146,6 @@ class OpenWaitsTest extends OnErasures {
     }
 
     @Test
-    @KnownBug("a gate that was overtaken keeps all other gates waiting after its caller has left")
     void anInterruptedGateHoldsUpNoOther() throws Exception {
         var reached = new CompletableFuture<Void>();
         var listed = new CompletableFuture<Void>();

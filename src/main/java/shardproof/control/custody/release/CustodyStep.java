@@ -83,7 +83,11 @@ final class CustodyStep {
     private int outdated;
 
     /** {@code archiveTests} hold the job's own archive against its store and its sources. */
-    CustodyStep(Candidates candidates, DatabaseStep databases, Supplier<CompletableFuture<?>> archiveTests) {
+    CustodyStep(
+            Candidates candidates,
+            Patience patience,
+            DatabaseStep databases,
+            Supplier<CompletableFuture<?>> archiveTests) {
         this.archiveTests = archiveTests;
         this.databases = databases;
         this.candidates = candidates;
@@ -91,7 +95,7 @@ final class CustodyStep {
         request = candidates.request;
         dossier = candidates.dossier;
 
-        ticket = session.precedence.ticket();
+        ticket = session.precedence.ticket(patience::callerHasLeft);
         tables = new TableNames(session);
         folders = new SourceFolderIds(candidates);
         moves = new HomeMoves(candidates);

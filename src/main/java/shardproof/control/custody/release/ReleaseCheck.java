@@ -88,6 +88,7 @@ public final class ReleaseCheck {
         databases = new DatabaseStep(candidates, patience, detector.surveys);
         custody = new CustodyStep(
                 candidates,
+                patience,
                 databases,
                 () -> CompletableFuture.allOf(
                         dossier.test(Test.STORAGE, storage::inspect),
