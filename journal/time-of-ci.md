@@ -23,3 +23,6 @@ Spin also runs three checks at once there instead of one, since the tests wait f
 `FaultRunTest` now runs last, and alone. It had failed at a load of 25 with "waited 120 s for an answer to certificate": its clients give a gate six seconds, and even a refusal took up to four. No promise was broken.
 One run each of 0.9.0 and 0.10.0, side by side at a load of 25 to 39, had 42 and 48 such timeouts in 278 s, and had reached their fourth and sixth fault. So the load explains the failure. That comparison is too coarse to show what the
 repeated listing of 0.10.0 costs a gate that others overtake, which is still to be measured. Longer timeouts lost, since they would change the test.
+
+`GuardedDeletionTest` failed once because SeaweedFS answered a set-up's upload with status 500. For fifteen seconds after its start it logs "wait for volume servers to join back", and the first write to a second bucket hangs for that long (three of three tries by hand).
+That the write then timed out inside the server is inferred. Running out of volumes was ruled out. The set-up's `curl` now retries, and the script under test is unchanged.

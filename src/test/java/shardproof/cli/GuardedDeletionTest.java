@@ -31,11 +31,14 @@ class GuardedDeletionTest {
 
     private static final AtomicInteger BUCKETS = new AtomicInteger();
 
-    /** Makes the bucket. {@code upload} puts the folder {@code source} into it, for a fraction of what the AWS CLI takes. */
+    /**
+     * Makes the bucket. {@code upload} puts the folder {@code source} into it, for a fraction of what the AWS CLI takes. It retries
+     * as the CLI does, since a new SeaweedFS may give a further bucket no volume for fifteen seconds.
+     */
     private static final String BUCKET = """
             IFS=/ read -r _ _ bucket prefix <<< "$TOP"
             put() {
-              curl --silent --show-error --fail --fail-early --globoff --noproxy '*' --aws-sigv4 aws:amz:us-east-1:s3 --request PUT \\
+              curl --silent --show-error --retry 3 --fail --fail-early --globoff --noproxy '*' --aws-sigv4 aws:amz:us-east-1:s3 --request PUT \\
                 --header 'x-amz-content-sha256: UNSIGNED-PAYLOAD' --user "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" "$@" > /dev/null
             }
             upload() {
